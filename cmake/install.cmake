@@ -2,7 +2,6 @@
 include(GNUInstallDirs)
 
 install(TARGETS heliostat)
-install(TARGETS heliostat_grpc LIBRARY DESTINATION lib/heliostat)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
 install(FILES api/tor.proto DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
 install(PROGRAMS examples/reserve_job.py examples/tor_agent.py examples/training_loop.py

@@ -6,7 +6,7 @@
 #include <semaphore>
 #include <thread>
 
-#include "drivers/gnmi/load_grpc.h"
+#include "drivers/gnmi/grpc_drivers.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/process.h"
 #include "runtime/system/sockets.h"
@@ -20,8 +20,9 @@ struct DrivenDevice {
   explicit DrivenDevice(const Fabric& fabric)
       : settings{.address = fmt::format("127.0.0.1:{}", port.port), .cabling = straight_cabling(fabric.tors)},
         driver(make_gnmi_driver(
-            settings, fabric, connect_by_grpc(settings).value(), [this] { woken.release(); },
+            settings, fabric, connect_by_grpc(settings, loop).value(), [this] { woken.release(); },
             std::make_shared<CleanStops>("", [](const std::string&) {}))) {
+    loop->run_alone();
     driver->apply(clock_now(), kAuthority, {});
     power_on();
   }
@@ -44,6 +45,7 @@ struct DrivenDevice {
 
   ReservedPort port = reserve_port().value();
   DeviceSettings settings;
+  std::shared_ptr<GrpcLoop> loop = std::make_shared<GrpcLoop>();
   std::optional<ChildProcess> process;
   std::counting_semaphore<> woken{0};
   std::unique_ptr<SwitchDriver> driver;

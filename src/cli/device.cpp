@@ -1,13 +1,8 @@
-#include <csignal>
-
 #include "cli/command.h"
 #include "drivers/gnmi/devices_file.h"
-#include "drivers/gnmi/load_grpc.h"
-#include "emulation/device/gnmi_device.h"
+#include "emulation/device/device_rack.h"
 #include "emulation/device/kernel_forwarder.h"
 #include "fabric/fabric_file.h"
-#include "runtime/system/log.h"
-#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -15,27 +10,28 @@ namespace {
 class RunDevice : public Command {
  public:
   Usage usage() override {
-    return {"device",
-            "Run an emulated optical switch that speaks gNMI",
-            {{"--listen", &listen_, "HOST:PORT to serve on", true},
-             {"--fabric", &fabric_,
-              "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
-             {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
-             {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
-             {"--refused-port", &refused_,
-              "A port that looks healthy, but that no Set may connect; may be repeated"},
-             {"--habit", &habits_,
-              "Behave as some servers do: sonic, or one in docs/internals/drivers.md; may be repeated"},
-             {"--seed", &seed_, "Seed of the move times and faults"},
-             {"--forward", &forward_,
-              "Carry real frames between the network interfaces NAME1, NAME2 and so on. {port} in NAME "
-              "stands for 1A, 1B and so on"},
-             {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
-             {"--key", &key_, "Its private key (PEM)"},
-             {"--ca", &authority_, "The authority (PEM) that must have signed each client's certificate"},
-             {"--plaintext", &plaintext_, "Serve beyond this machine without TLS, to anyone"}},
-            {"heliostat device --listen 127.0.0.1:9339 --tors 64",
-             "heliostat device --listen 127.0.0.1:9339 --fabric fabric.toml --failed-port 3A"}};
+    return {
+        "device",
+        "Run an emulated optical switch that speaks gNMI",
+        {{"--listen", &listen_, "HOST:PORT to serve on; repeat it for several devices in one process", true},
+         {"--fabric", &fabric_,
+          "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
+         {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
+         {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
+         {"--refused-port", &refused_,
+          "A port that looks healthy, but that no Set may connect; may be repeated"},
+         {"--habit", &habits_,
+          "Behave as some servers do: sonic, or one in docs/internals/drivers.md; may be repeated"},
+         {"--seed", &seed_, "Seed of the move times and faults; each further device takes the next"},
+         {"--forward", &forward_,
+          "Carry real frames between the network interfaces NAME1, NAME2 and so on. {port} in NAME "
+          "stands for 1A, 1B and so on"},
+         {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
+         {"--key", &key_, "Its private key (PEM)"},
+         {"--ca", &authority_, "The authority (PEM) that must have signed each client's certificate"},
+         {"--plaintext", &plaintext_, "Serve beyond this machine without TLS, to anyone"}},
+        {"heliostat device --listen 127.0.0.1:9339 --tors 64",
+         "heliostat device --listen 127.0.0.1:9339 --fabric fabric.toml --failed-port 3A"}};
   }
 
   Result<> run() override {
@@ -47,13 +43,17 @@ class RunDevice : public Command {
     for (const std::string& name : habits_) HELIO_TRY(options.habits.add(name));
     if (certificate_.empty() != key_.empty() || certificate_.empty() != authority_.empty())
       return bad_input("--cert, --key and --ca go together");
-    HELIO_TRY(check_device_address(listen_, plaintext_ || !key_.empty()));
-    const GnmiEndpoint endpoint =
-        HELIO_TRY(load_endpoint({.address = listen_, .tls = {authority_, certificate_, key_}}));
+    if (listen_.size() > 1 && !forward_.empty()) return bad_input("--forward goes with only one --listen");
+    std::vector<GnmiEndpoint> endpoints;
+    for (const std::string& address : listen_) {
+      HELIO_TRY(check_device_address(address, plaintext_ || !key_.empty()));
+      endpoints.push_back(
+          HELIO_TRY(load_endpoint({.address = address, .tls = {authority_, certificate_, key_}})));
+    }
     std::unique_ptr<Forwarder> forwarder;
     if (!forward_.empty()) forwarder = HELIO_TRY(make_kernel_forwarder(forward_, ports));
     options.forwarder = forwarder.get();
-    return serve(fabric, options, endpoint);
+    return run_device_rack(fabric, options, endpoints);
   }
 
  private:
@@ -71,36 +71,7 @@ class RunDevice : public Command {
     return ports;
   }
 
-  static Result<> serve(const Fabric& fabric, DeviceOptions options, const GnmiEndpoint& endpoint) {
-    std::atomic<bool> locked = false;
-    options.locked = &locked;
-    sigset_t signals;
-    sigemptyset(&signals);
-    for (const int signal : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGRTMIN}) sigaddset(&signals, signal);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Before any thread starts.
-    set_urgency(Urgency::kControl);
-
-    const GrpcModule grpc = HELIO_TRY(load_grpc());
-    const std::unique_ptr<GnmiTarget> device = make_gnmi_device(fabric, options);
-    std::unique_ptr<GnmiServer> server = grpc.serve(endpoint, *device);
-    if (!server) return failed("cannot serve on {}; gRPC has logged why", endpoint.address);
-    log_line("device", fmt::format("serving {} by {} ports on {}", options.ports.count, options.ports.count,
-                                   endpoint.address));
-    for (int signal = 0; sigwait(&signals, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
-      if (signal == SIGRTMIN) {
-        server.reset();
-        server = grpc.serve(endpoint, *device);
-        if (!server) return failed("cannot serve on {} again; gRPC has logged why", endpoint.address);
-        log_line("device", "its gNMI server has restarted");
-        continue;
-      }
-      locked = signal == SIGUSR1;
-      log_line("device", locked ? "its configuration is locked" : "its configuration is unlocked");
-    }
-    return {};
-  }
-
-  std::string listen_;
+  std::vector<std::string> listen_;
   std::string fabric_;
   std::optional<std::int64_t> tors_;
   std::vector<std::string> failed_;

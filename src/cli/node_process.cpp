@@ -15,8 +15,7 @@
 #include "deploy/former_voter.h"
 #include "deploy/new_mark.h"
 #include "deploy/voter_record.h"
-#include "drivers/gnmi/gnmi_driver.h"
-#include "drivers/gnmi/load_grpc.h"
+#include "drivers/gnmi/grpc_drivers.h"
 #include "drivers/tors_file.h"
 #include "emulation/roles/make_node.h"
 #include "emulation/switch/bare_switch.h"
@@ -88,6 +87,7 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
   const std::filesystem::path file = cluster.folder / kDevicesFileName;
   auto listed = HELIO_TRY(load_devices(file, site.fabric, site.cabling));
   std::shared_ptr<CleanStops> stops;
+  GrpcDrivers real(runtime);
   std::vector<std::unique_ptr<SwitchDriver>> drivers;
   for (const DeviceId id : site.cabling.devices(spine)) {
     std::unique_ptr<SwitchDriver>& driver = drivers.emplace_back();
@@ -95,10 +95,9 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
     if (device == listed.end() && !cluster.emulates_equipment())
       return std::unexpected(unlisted_device(file, site.cabling, id));
     if (device == listed.end()) continue;
-    ConnectToDevice connect = HELIO_TRY(connect_by_grpc(device->second));
+    ConnectToDevice connect = HELIO_TRY(real.connect(device->second));
     if (!stops) stops = take_clean_stops(cluster, node_of(spine), data_folder);
-    driver = make_gnmi_driver(
-        std::move(device->second), site.fabric, std::move(connect), [&] { runtime.post([] {}); }, stops);
+    driver = real.make(std::move(device->second), site.fabric, std::move(connect), stops);
   }
   if (cluster.control_only) return make_bare_switch(site, spine, boot, std::move(drivers));
   return make_driven_switch(site, spine, boot, std::move(drivers),

@@ -8,50 +8,44 @@
 namespace heliostat {
 
 Result<LocalDevices> LocalDevices::start(const Cluster& cluster, int log) {
-  LocalDevices made(cluster, log);
+  const Site& site = *cluster.site;
+  LocalDevices made;
   std::string entries;
-  for (const SpineId spine : cluster.site->fabric.spines(SpineKind::kDemandAware)) {
-    for (const DeviceId id : cluster.site->cabling.devices(spine)) {
-      const Device& device = made.devices_[id] = {spine, HELIO_TRY(reserve_port())};
-      entries += fmt::format("  {{ device = {}, address = \"{}\" }},\n", id, device.address());
+  std::map<SpineId, std::vector<std::string>> commands;
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
+    const auto ids = site.cabling.devices(spine);
+    const std::size_t seed = site.fabric.first_spine(SpineKind::kDemandAware) + ids.front().value;
+    std::vector<std::string>& command =
+        commands[spine] = {own_program(),        "device",   "--seed",
+                           std::to_string(seed), "--fabric", cluster.folder / Cluster::kFabricFileName};
+    for (std::size_t place = 0; const DeviceId id : ids) {
+      const Device& device = made.devices_[id] = {spine, place++, HELIO_TRY(reserve_port())};
+      const std::string address = Address{std::string(kLoopback), device.port.port}.text();
+      entries += fmt::format("  {{ device = {}, address = \"{}\" }},\n", id, address);
+      command.insert(command.end(), {"--listen", address});
     }
   }
   HELIO_TRY(replace_whole_file(cluster.folder / kDevicesFileName,
                                fmt::format("version = 1\ndevice = [\n{}]\n", entries), kPublicFile));
-  for (const auto& [id, device] : made.devices_) HELIO_TRY(made.power_on(id));
+  const std::vector<int> all_cores = allowed_cores();
+  for (const auto& [spine, command] : commands) {
+    // A spine's only device inherits its agent's core. Several would crowd it.
+    if (site.cabling.plain()) keep_to_cores(cores_for(cluster, node_of(spine), all_cores).loop);
+    Result<ChildProcess> process = ChildProcess::start(command, log);
+    keep_to_cores(all_cores);
+    made.racks_[spine] = HELIO_TRY(std::move(process));
+  }
   return made;
 }
 
-void LocalDevices::power_off(DeviceId id) {
-  Device& device = devices_.at(id);
-  device.process.signal(SIGKILL);
-  device.killed = true;
-}
-
-Result<> LocalDevices::power_on(DeviceId id) {
-  Device& device = devices_.at(id);
-  if (std::exchange(device.killed, false)) device.process = ChildProcess();
-  device.process.reap();
-  if (device.process.pid() != 0) {
-    for (const int signal : {SIGCONT, SIGRTMIN}) device.process.signal(signal);
-    return {};
-  }
-  const Site& site = *cluster_->site;
-  const std::vector<int> all_cores = allowed_cores();
-  // A spine's only device inherits its agent's core. Several would crowd it.
-  if (site.cabling.plain()) keep_to_cores(cores_for(*cluster_, node_of(device.spine), all_cores).loop);
-  Result<ChildProcess> process =
-      ChildProcess::start({own_program(), "device", "--listen", device.address(), "--seed",
-                           std::to_string(site.fabric.first_spine(SpineKind::kDemandAware) + id.value),
-                           "--fabric", cluster_->folder / Cluster::kFabricFileName},
-                          log_);
-  keep_to_cores(all_cores);
-  device.process = HELIO_TRY(std::move(process));
-  return {};
-}
-
-void LocalDevices::set_frozen(DeviceId device, bool frozen) const {
-  devices_.at(device).process.signal(frozen ? SIGSTOP : SIGCONT);
+Result<> LocalDevices::inject(DeviceId id, RackFault fault) {
+  const Device& device = devices_.at(id);
+  ChildProcess& rack = racks_.at(device.spine);
+  rack.reap();
+  if (rack.pid() == 0) return failed("the process of spine {}'s devices has ended", device.spine);
+  const sigval order{.sival_int = RackFaultOrder{device.place, fault}.value()};
+  if (sigqueue(rack.pid(), RackFaultOrder::signal(), order) == 0) return {};
+  return system_failure("signal", fmt::format("device {}", id));
 }
 
 }  // namespace heliostat

@@ -65,6 +65,10 @@ class Runtime {
   // The same. See EventLoop::moderate().
   void moderate(Duration period) { loop_.moderate(period); }
 
+  // For a driver that has sockets of its own. Their callbacks may ask for a tick in the same turn.
+  EventLoop& loop() { return loop_; }
+  void tick_soon() { tick_at_ = Time(); }
+
   // From any thread. The work runs inside run(), where it may use the node, and a tick follows.
   void post(std::function<void()> work);
   // From any thread, and for good.

@@ -1,1 +1,1 @@
-heliostat_test(drivers heliostat_device)
+heliostat_test(drivers heliostat_device ZLIB::ZLIB)

@@ -191,7 +191,8 @@ class SharedTarget final : public GnmiTarget {
 
 class DriverAndDevice : public testing::TestWithParam<std::string_view>, public Forwarder {
  protected:
-  void TearDown() override { device_.reset(); }  // Its thread calls forward().
+  void SetUp() override { loop_.run_alone(); }
+  void TearDown() override { loop_.halt(); }  // Its thread calls forward().
   void forward(std::span<const Path> changes) override {
     const std::scoped_lock lock(mutex_);
     forwarded_.insert(forwarded_.end(), changes.begin(), changes.end());
@@ -229,7 +230,7 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
                           .forwarder = this};
     for (const auto name : std::views::split(habits, '+'))
       ASSERT_TRUE(options.habits.add(std::string_view(name)));
-    device_ = make_gnmi_device(fabric_, options);
+    loop_.dispatch_and_wait([&] { device_ = make_gnmi_device(loop_, fabric_, options); });
   }
   std::unique_ptr<SwitchDriver> claim(Authority authority) {
     auto driver = make_gnmi_driver(
@@ -329,7 +330,9 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   std::vector<Path> forwarded_;
   Fabric fabric_{.tors = 8};
   DeviceSettings settings_{.timeout = 60s, .cabling = straight_cabling(fabric_.tors)};
+  GrpcLoop loop_;
   std::unique_ptr<GnmiTarget> device_;
+  std::vector<std::unique_ptr<GnmiTarget>> restarted_;  // A driver may still be connected to them.
   Mishaps mishaps_;
   std::atomic<bool> locked_ = false;
   std::string memo_;
@@ -767,10 +770,9 @@ TEST_F(DriverAndDevice, AnAgentWaitsIfAnEarlierOneHasHadItsDeviceSinceThatRestar
 TEST_F(DriverAndDevice, SoDoesAnAgentThatHasOnlyLostContact) {
   for (const bool lent : {false, true}) {
     power_on();
-    std::unique_ptr<GnmiTarget> before_restart;
     const auto driver = claim_and_light(kLater);
     const auto break_contact = mishaps_.end_streams;
-    before_restart = std::move(device_);
+    restarted_.push_back(std::move(device_));
     power_on();
     if (lent) claim_and_light(kOld);
     break_contact();

@@ -142,7 +142,7 @@ class Relay:
                 threading.Thread(target=self.carry, args=(client, self.connections), daemon=True).start()
 
     def carry(self, client, number):
-        with suppress(OSError), client, socket.create_connection(self.device.holder.getsockname()) as server:
+        with suppress(OSError), client, socket.create_connection(self.device.address.split(":")) as server:
             while not self.refusing:
                 end = select.select([client, server], [], [])[0][0]
                 if number <= self.cut:

@@ -196,6 +196,23 @@ def test_an_agent_with_no_device_can_be_restarted_to_read_a_corrected_file(helio
         heliostat("down")
 
 
+def test_a_drained_switch_is_back_only_once_it_serves_or_says_why_not(heliostat, device, tmp_path):
+    """Bug 4016. The first agent on a device waits for its timeout."""
+    write_inputs(tmp_path, 1)
+    folder = tmp_path / "heliostat-cluster"
+    heliostat("up", "--fabric", "f.toml")
+    try:
+        heliostat("drain", "--spine", SPINE)
+        write_devices(folder, device, "timeout_ms = 2000")
+        heliostat("cluster", "restart", AGENT)  # The device is still off.
+        device.start()
+        device.call("Capabilities")
+        heliostat("cluster", "restart", AGENT)
+        assert "is in contact with the device" in (folder / "nodes.log").read_text()
+    finally:
+        heliostat("down")
+
+
 def test_an_expired_certificate_is_named_and_a_renewed_one_needs_no_restart(heliostat, device, tmp_path):
     write_inputs(tmp_path, 1)
     make_certificates(tmp_path, "device", "agent")
@@ -230,7 +247,8 @@ def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_pat
     ('spine = 0\naddress = "127.0.0.1:1"', "devices.toml:3: device.spine"),
     ('spine = 6\naddress = "127.0.0.1"', "is not HOST:PORT"),
     ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1B" }]', "ToR 1 is not listed"),
-    ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1A" }]', "port 1A is listed twice"),
+    ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1B" }, { tor = 1, a = "1B", b = "1B" }]',
+     "port 1B is listed twice"),
     ('spine = 6\naddress = "127.0.0.1:1"\nmodel.status_path = "/status"', "must contain {port}"),
     ('spine = 6\naddress = "127.0.0.1:1"\nserver_name = "ocs"', "goes with ca"),
     ('spine = 6\naddress = "127.0.0.1:1"\nusername = "admin"\npassword_file = "p"', "needed to send credentials"),

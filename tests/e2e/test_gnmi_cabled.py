@@ -1,18 +1,17 @@
 """Spines of several devices, each of which is a gNMI target of its own."""
 
 import csv
-import ctypes
 import io
-import os
 import signal
 import subprocess
+import tomllib
 from collections import defaultdict
 from contextlib import ExitStack
 
 import grpc
 import pytest
 from gnmi_support import AGENT, SPINE, Device, path, protoc, restart_agent, stop_agent
-from live_support import alive, kept_promises, wait_until, write_inputs
+from live_support import kept_promises, wait_until, write_inputs
 from operator_support import Rig
 
 
@@ -88,7 +87,7 @@ def test_a_device_fails_and_comes_back_alone(cabled):
 
 
 @pytest.mark.parametrize("keys", ["", "overlapping_moves = false\nmove_jitter_us = 5000"], ids=["fast", "one_command"])
-def test_a_run_has_a_process_for_each_device_and_faults_reach_them(heliostat, tmp_path, keys):
+def test_a_run_serves_each_device_and_faults_reach_them(heliostat, tmp_path, keys):
     write_cabled_inputs(tmp_path, 2, keys)
     faults = [(300, "kill", 1), (400, "restart", 2), (500, "pause", 5), (900, "restart", 1), (900, "resume", 5),
               (1000, "restart-empty", 6)]
@@ -102,24 +101,26 @@ def test_a_run_has_a_process_for_each_device_and_faults_reach_them(heliostat, tm
     assert log.count("its gNMI server has restarted") == 1
 
 
-def test_a_device_that_is_slow_to_end_holds_up_no_other_fault(binary, tmp_path):
-    """A parent learns that a traced child has ended only once the tracer has waited for it."""
-    def pid_of(device):
-        seed = ["pgrep", "--parent", str(run.pid), "--full", f"device .* --seed {SPINE + device} "]
-        return int(wait_until(lambda: subprocess.run(seed, capture_output=True).stdout))
+def test_devices_that_share_a_process_fail_alone_and_hold_up_no_other_fault(binary, tmp_path):
+    """Device 0 is frozen when it and device 1 lose power. Device 2 stays frozen, and device 3 is left alone."""
+    def answer_of(device):
+        with grpc.insecure_channel(addresses[device], [("grpc.enable_http_proxy", 0)]) as channel:
+            call = channel.unary_unary("/gnmi.gNMI/Capabilities").future(b"", timeout=1)
+            return call.code().name
 
     write_cabled_inputs(tmp_path, 60)
     (tmp_path / "faults.toml").write_text("".join(
-        f'[[fault]]\nat_ms = 100\naction = "kill"\ntarget = "device:{device}"\n' for device in [0, 1]))
+        f'[[fault]]\nat_ms = {at_ms}\naction = "{action}"\ntarget = "device:{device}"\n'
+        for at_ms, action, device in [(50, "pause", 0), (50, "pause", 2), (100, "kill", 0), (100, "kill", 1)]))
     command = [binary, "run", "--gnmi", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out=r"]
     with subprocess.Popen(command, cwd=tmp_path) as run, ExitStack() as at_end:
         at_end.callback(run.kill)
-        first, second = pid_of(0), pid_of(1)
-        ptrace_seize = 0x4206
-        if ctypes.CDLL(None).ptrace(ptrace_seize, first, None, None) != 0:
-            pytest.skip("ptrace is not allowed")
-        at_end.callback(os.waitpid, first, os.WNOHANG)
-        wait_until(lambda: not alive(second))
+        log = tmp_path / "r" / "nodes.log"
+        wait_until(lambda: log.exists() and log.read_text().count("is in contact") >= 8)
+        listed = tomllib.loads((tmp_path / "r" / "cluster" / "devices.toml").read_text())["device"]
+        addresses = [each["address"] for each in listed]
+        wanted = ["UNAVAILABLE", "UNAVAILABLE", "DEADLINE_EXCEEDED", "OK"]
+        wait_until(lambda: [answer_of(device) for device in range(4)] == wanted)
 
 
 def test_a_device_outlives_a_restart_of_its_server_during_a_slow_set(binary, tmp_path):

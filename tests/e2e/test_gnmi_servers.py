@@ -1,4 +1,4 @@
-"""The agent against a gNMI server that shares no code with it, and whose model is not SONiC's."""
+"""The agent against a gNMI server on stock gRPC, which shares no code with it, and whose model is not SONiC's."""
 
 import json
 import queue
@@ -6,11 +6,12 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import grpc
 import pytest
-from gnmi_support import AGENT, CIRCUITS, SPINE, attach, light, make_certificates, restart_agent, write_devices
+from gnmi_support import AGENT, CIRCUITS, SPINE, Relay, attach, light, make_certificates, restart_agent, write_devices
 from live_support import wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
@@ -39,7 +40,7 @@ class Server:
     It takes a leaf only with its own type. An `old` one knows only the fields of gNMI 0.2.2.
     """
 
-    def __init__(self, folder, old=False, credentials=None, options=()):
+    def __init__(self, folder, old=False, credentials=None, options=(), compression=None):
         self.gnmi = gnmi = generate("gnmi", folder)
         self.old, self.password, self.failed_logins = old, None, 0
         self.links, self.streams, self.lock, self.leaves_sent = {}, [], threading.Lock(), 0
@@ -53,8 +54,8 @@ class Server:
         handlers = {name: kind(self.after_login(call), request.FromString, lambda answer: answer.SerializeToString())
                     for name, (kind, call, request) in methods.items()}
         self.server = grpc.server(ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("gnmi.gNMI", handlers)],
-                                  options=options)
-        self.knocks = []
+                                  options=options, compression=compression)
+        self.knocks, self.check = [], lambda call, request, context: None
         health = {"Check": grpc.unary_unary_rpc_method_handler(self.knock)}
         self.server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("grpc.health.v1.Health", health)])
         port = (self.server.add_secure_port("127.0.0.1:0", credentials) if credentials
@@ -74,6 +75,7 @@ class Server:
             if given != self.password and call not in self.open_calls:
                 self.failed_logins += 1
                 context.abort(self.login_code, f"{given} is wrong")
+            self.check(call, request, context)
             return call(request, context)
 
         return checked
@@ -242,3 +244,64 @@ def test_a_renewed_certificate_is_used_after_a_goaway_and_the_subscription_runs_
         wait_until(lambda: shown.count(2) >= 3)
         rig.heliostat("schedule", "pin", SPINE, 0, 5)
         assert server.links == {"1": 106, "3": 104} and "is in contact" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("habit", [{"compression": grpc.Compression.Gzip}, {"compression": grpc.Compression.Deflate},
+                                   {"options": [("grpc.max_concurrent_streams", 1)]}],
+                         ids=["gzip", "deflate", "one_stream"])
+def test_a_server_may_compress_its_answers_or_take_one_call_on_each_connection(rig, tmp_path, habit):
+    """Bugs 4013 and 4014."""
+    with Server(tmp_path, **habit) as server:
+        attach(rig, server, MODEL)
+        light(rig)
+        assert server.links == {"1": 102, "3": 104}
+
+
+def test_a_long_refusal_fails_only_its_own_circuit(rig, tmp_path, capfd):
+    """Bug 4011."""
+    def refuse_one(call, request, context):
+        if call == server.set and any(b"108" in each.val.json_val for each in request.update):
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, "108 is kept for tests. " + "x" * 60000)
+
+    with Server(tmp_path) as server:
+        server.check = refuse_one
+        attach(rig, server, MODEL)
+        light(rig)
+        rig.heliostat("schedule", "pin", SPINE, 6, 7, "--timeout", 1, status=1)
+        rig.status_when(lambda status: status["switches"][0]["failed_ports"])
+        assert rig.circuits("lit") == CIRCUITS
+        said = capfd.readouterr().err.partition("is in contact")[2]
+        assert "108 is kept for tests" in said and "x" * 1000 not in said and "no contact" not in said
+
+
+@pytest.mark.parametrize("code, refused", [("UNAVAILABLE", "capabilities"), ("OUT_OF_RANGE", "subscribe")])
+def test_a_server_that_refuses_is_asked_less_and_less_often(rig, tmp_path, code, refused):
+    """Bug 4012. Each attempt has connections of its own, and a slow machine only lengthens the pauses."""
+    def refuse(call, request, context):
+        if call == getattr(server, refused):
+            attempts.setdefault(context.peer(), time.monotonic())
+        if call == getattr(server, refused) or code == "UNAVAILABLE":
+            context.abort(grpc.StatusCode[code], "too busy")
+
+    attempts = {}
+    with Server(tmp_path) as server:
+        server.check = refuse
+        write_devices(rig.folder, server, f"timeout_ms = 200\n{MODEL}")
+        restart_agent(rig)
+        wait_until(lambda: len(attempts) >= 7)
+        times = sorted(attempts.values())
+        assert times[6] - times[0] >= (3.4 if code == "UNAVAILABLE" else 6.2)
+        server.check = lambda call, request, context: None
+        wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+
+
+def test_a_stock_server_that_loses_power_loses_its_circuits_and_gets_them_back(rig, tmp_path):
+    """No connection is closed: the old ones carry nothing more, and new ones find a device with no circuits."""
+    with Server(tmp_path) as server, Server(tmp_path) as rebooted, closing(Relay(server)) as relay:
+        attach(rig, relay, MODEL)
+        light(rig)
+        relay.device = rebooted
+        relay.cut_power()
+        wait_until(lambda: rebooted.links == {"1": 102, "3": 104})
+        wait_until(lambda: rig.circuits("lit") == CIRCUITS)
+        assert rig.metric(AGENT, "switch_repeated_moves_total") >= len(CIRCUITS)

@@ -18,7 +18,7 @@ def check_installation(prefix, work):
     for name in ["share/heliostat/alerts.yml", "share/doc/heliostat/docs/install.md", "lib/sysusers.d/heliostat.conf",
                  "lib/systemd/system/heliostat.service", "share/bash-completion/completions/heliostat",
                  "share/heliostat/tor.proto", "share/heliostat/tor_agent.py",
-                 "share/heliostat/training_loop.py", "lib/heliostat/heliostat-grpc.so"]:
+                 "share/heliostat/training_loop.py"]:
         assert (prefix / name).stat().st_size > 0
     assert str(ROOT) not in output("ldd", prefix / "bin" / "heliostat")
     assert "libgrpc" not in output("ldd", prefix / "bin" / "heliostat")
@@ -40,7 +40,7 @@ def test_the_package(heliostat, binary, tmp_path):
     (package,) = tmp_path.glob("heliostat_*.deb")
     assert heliostat("--version").stdout == "heliostat " + output("dpkg-deb", "--field", package, "Version")
     depends = output("dpkg-deb", "--field", package, "Depends")
-    assert all(name in depends for name in ["libc6", "libssl3", "libgrpc++", "libprometheus-cpp-core"])
+    assert all(name in depends for name in ["libc6", "libssl3", "libnghttp2", "libprometheus-cpp-core"])
     output("dpkg-deb", "--extract", package, tmp_path / "root")
     check_installation(tmp_path / "root" / "usr", tmp_path / "work")
 

@@ -124,9 +124,11 @@ GnmiScope DeviceReader::scope_of_sets() const {
 GnmiResult<FirstValues> DeviceReader::first_values() {
   const bool searching = subscriptions_.size() > 1;
   return try_each(subscriptions_, [&](const GnmiSubscription& request) -> GnmiResult<FirstValues> {
+    if (searching) ++wordings_in_doubt_;
     FirstValues values = HELIO_TRY(subscribe_once(request));
     if (const Result<> found = codec_.check_cabling(values.state()); searching && !found)
       return unreadable(found.error());
+    wordings_in_doubt_ = 0;
     return values;
   });
 }

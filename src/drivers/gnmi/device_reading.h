@@ -43,6 +43,8 @@ class DeviceReader {
   GnmiResult<std::string> identity();
   // Through a subscription of its own. The first call tries each encoding, mode and path until one works.
   GnmiResult<FirstValues> first_values();
+  // How many subscriptions that has tried in vain, if it has found none that works.
+  [[nodiscard]] int wordings_in_doubt() const { return wordings_in_doubt_; }
   // These two need that to have succeeded once.
   [[nodiscard]] const GnmiSubscription& subscription() const { return subscriptions_.front(); }
   [[nodiscard]] GnmiScope scope_of_sets() const;
@@ -74,6 +76,7 @@ class DeviceReader {
   GnmiScope config_scope_;
   std::vector<GnmiEncoding> encodings_;          // For Get. Only one is left once it has worked,
   std::vector<GnmiSubscription> subscriptions_;  // and likewise here.
+  int wordings_in_doubt_ = 0;
 };
 
 // Returns false if it was stopped.

@@ -19,7 +19,10 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
-constexpr Duration kLongestPause = 500ms;
+constexpr Duration kLongestPause = 1s;
+// An attempt that has searched for a wording has made dozens of calls, and the pause after it may be longer
+// by so much for each.
+constexpr Duration kPauseForWording = 250ms;
 // The device is asked for its capabilities this often. Any answer, even an error, shows that it still runs.
 constexpr Duration kProbePeriod = 1s;
 // A connection that takes no new call is pinged only twice, which takes at least so long.
@@ -43,7 +46,7 @@ Duration longest_move(const Fabric& fabric) {
 class GnmiDriver final : public SwitchDriver {
  public:
   GnmiDriver(DeviceSettings device, const Fabric& fabric, ConnectToDevice connect, std::function<void()> wake,
-             std::shared_ptr<CleanStops> stops)
+             std::shared_ptr<CleanStops> stops, std::function<void()> before_leaving)
       : device_(std::move(device)),
         state_lag_(kTimeToReport + (2 * fabric.demand_aware.longest_dark())),
         settings_{.can_block = !device_.model.block_path.empty(),
@@ -58,10 +61,12 @@ class GnmiDriver final : public SwitchDriver {
         connect_(std::move(connect)),
         wake_(std::move(wake)),
         stops_(std::move(stops)),
+        before_leaving_(std::move(before_leaving)),
         keeper_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
   GnmiDriver(const GnmiDriver&) = delete;
   GnmiDriver& operator=(const GnmiDriver&) = delete;
   ~GnmiDriver() override {
+    if (before_leaving_) before_leaving_();
     const std::jthread deadline([this](const std::stop_token& left) {
       if (pause(left, kTimeToLeave)) out_of_time_.request_stop();
     });
@@ -130,28 +135,27 @@ class GnmiDriver final : public SwitchDriver {
       claim_.note_set(clock_now(), clock_now() + device_.timeout);
     }
     for (Duration backoff = kRetryPause; !stop.stop_requested();) {
-      const Time began = clock_now();
       contact_ = {};
+      session_began_ = kNever;
       lock.unlock();
-      const bool answered = hold_contact(stop);
+      const Duration longest = hold_contact(stop);
       lock.lock();
-      if (clock_now() - began > kProbePeriod) backoff = kRetryPause;
-      // A device that answers, and then refuses what we ask, is tried less and less often.
-      const Duration pause =
-          answered ? std::exchange(backoff, std::min(2 * backoff, kLongestPause)) : kRetryPause;
-      keeper_wakes_.wait_for(lock, stop, pause, [] { return false; });
+      if (clock_now() - kProbePeriod > session_began_) backoff = kRetryPause;
+      backoff = std::min(backoff, longest);
+      keeper_wakes_.wait_for(lock, stop, std::exchange(backoff, 2 * backoff), [] { return false; });
     }
   }
 
-  // Returns whether the device was there at all.
-  bool hold_contact(const std::stop_token& stop) {
+  // Returns how long the pause before the next attempt may grow. A device that is there, and refuses what we
+  // ask, is tried less and less often. One that is not there loses nothing by being tried.
+  Duration hold_contact(const std::stop_token& stop) {
     const std::stop_callback end_with_driver(stop,
                                              [contact = contact_]() mutable { contact.request_stop(); });
     const Result<std::unique_ptr<GnmiTarget>> target = connect_(device_);
-    if (!holds(target)) return false;
+    if (!holds(target)) return kRetryPause;
     // SONiC keeps one subscription for each connection, so the state is read through another.
     const Result<std::unique_ptr<GnmiTarget>> second = connect_(device_);
-    if (!holds(second)) return false;
+    if (!holds(second)) return kRetryPause;
     const GnmiResult<GnmiCapabilities> offered =
         (*target)->capabilities({device_.timeout, contact_.get_token()});
     DeviceReader reader(**second, *codec_, device_, contact_.get_token(),
@@ -166,7 +170,8 @@ class GnmiDriver final : public SwitchDriver {
       ++contacts_;
       if (!stop.stop_requested()) claim_.lose_touch();
     }
-    return offered || offered.error().code != GnmiError::Code::kUnavailable;
+    if (!offered && offered.error().absent) return kRetryPause;
+    return kLongestPause + (reader.wordings_in_doubt() * kPauseForWording);
   }
 
   Result<> identify(DeviceReader& reader) {
@@ -253,6 +258,7 @@ class GnmiDriver final : public SwitchDriver {
     const Lock lock(mutex_);
     if (contact_.stop_requested()) return;
     target_ = &target;
+    session_began_ = clock_now();
     unavailable_since_ = kNever;
     probe_owed_since_ = kNever;
     wording_.begin(scope);
@@ -440,7 +446,7 @@ class GnmiDriver final : public SwitchDriver {
       probe_owed_since_ = kNever;
       probe_pace_.learn(taken, settings_.grace);
     }
-    // gRPC keeps its deadlines by a clock of its own, which may be a little ahead.
+    // A server is told the deadline, and keeps it by a clock of its own, which may be a little ahead.
     if (!answer && taken >= device_.timeout * 9 / 10 && !heard_meanwhile)
       return end_contact(failed("it has not answered in {} ms", device_.timeout / 1ms).error());
     trouble_.clear();
@@ -556,6 +562,7 @@ class GnmiDriver final : public SwitchDriver {
   const ConnectToDevice connect_;
   const std::function<void()> wake_;
   const std::shared_ptr<CleanStops> stops_;
+  const std::function<void()> before_leaving_;
   std::stop_source out_of_time_;
   DeviceClaim claim_{*codec_, device_};  // The keeper's between sessions. The mutex guards it during one.
 
@@ -575,6 +582,7 @@ class GnmiDriver final : public SwitchDriver {
   int sets_unfinished_ = 0;
   bool starting_set_ = false;
   bool claim_wanted_ = false;
+  Time session_began_ = kNever;
   Time probe_owed_since_ = kNever;
   DevicePace probe_pace_;
   Time heard_at_ = kLongAgo;  // Of anything but a probe's answer.
@@ -592,9 +600,10 @@ class GnmiDriver final : public SwitchDriver {
 
 std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const Fabric& fabric,
                                                ConnectToDevice connect, std::function<void()> wake,
-                                               std::shared_ptr<CleanStops> stops) {
+                                               std::shared_ptr<CleanStops> stops,
+                                               std::function<void()> before_leaving) {
   return std::make_unique<GnmiDriver>(std::move(device), fabric, std::move(connect), std::move(wake),
-                                      std::move(stops));
+                                      std::move(stops), std::move(before_leaving));
 }
 
 }  // namespace heliostat

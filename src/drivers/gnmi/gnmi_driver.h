@@ -12,13 +12,15 @@ namespace heliostat {
 using ConnectToDevice = std::function<Result<std::unique_ptr<GnmiTarget>>(const DeviceSettings&)>;
 
 // Drives a device from threads of its own, and makes contact again whenever it is lost. `wake` is called from
-// those threads when there is something to poll. Poll it with the process's clock.
+// those threads when there is something to poll. Poll it with the process's clock. Its destructor calls
+// `before_leaving`, and then waits for the last calls to the device.
 //
 // Contact ends only when the state of the ports is in doubt: the subscription has ended, stalled or shown
 // what nobody asked for, the device answers nothing, or another agent has claimed it. An idle driver sends no
 // Set.
 std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const Fabric& fabric,
                                                ConnectToDevice connect, std::function<void()> wake,
-                                               std::shared_ptr<CleanStops> stops);
+                                               std::shared_ptr<CleanStops> stops,
+                                               std::function<void()> before_leaving = nullptr);
 
 }  // namespace heliostat

@@ -34,18 +34,25 @@ bool may_be_wording(const GnmiError& error) {
 }
 
 std::string explain(const GnmiError& error) {
+  constexpr std::size_t kMostShown = 500;  // It goes into the log, and into each answer to `status`.
+  std::string text = error.message;
+  if (text.size() > kMostShown) {
+    std::size_t end = kMostShown;
+    while (end > 0 && (static_cast<unsigned char>(text[end]) & 0xC0U) == 0x80U) --end;  // In UTF-8.
+    text.replace(end, std::string::npos, "...");
+  }
   if (is_outranked(error)) {
     return fmt::format(
         "it denies us ({}), as it does once a higher election id has claimed it. If no other cluster "
         "drives it, restart its gNMI server",
-        error.message);
+        text);
   }
   if (error.code == GnmiError::Code::kPermissionDenied)
     return fmt::format("it denies us ({}); check the agent's credentials, and that they may read and write",
-                       error.message);
+                       text);
   if (error.code == GnmiError::Code::kUnauthenticated)
-    return fmt::format("it refuses the agent's login ({})", error.message);
-  return error.message.empty() ? fmt::format("gRPC's code {}", static_cast<int>(error.code)) : error.message;
+    return fmt::format("it refuses the agent's login ({})", text);
+  return text.empty() ? fmt::format("gRPC's code {}", static_cast<int>(error.code)) : text;
 }
 
 }  // namespace heliostat

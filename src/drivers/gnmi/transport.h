@@ -1,4 +1,4 @@
-// gNMI as plain values. This is all that the program and its gRPC module share.
+// gNMI as plain values. The driver and the emulated device know nothing else of the wire.
 //
 // A path is text, as in "/ports/port[name=1A]/status". A backslash makes the next letter an ordinary one. A
 // value is JSON, whichever encoding it has on the wire.
@@ -39,6 +39,7 @@ struct GnmiError {
   };
   Code code = Code::kUnavailable;
   std::string message;
+  bool absent = false;  // Nothing took the connection, so another try is no burden to the device.
 };
 
 template <class T = void>
@@ -128,7 +129,7 @@ class GnmiStream {
 };
 
 // A device, as its own server or as a client's connection to one. Any thread may call it, and it must outlive
-// its calls. A client calls back on a thread of its own, which may start a Set. A device calls back from
+// its calls. A client calls back on its loop's thread, which may start a Set. A device calls back from
 // anywhere, even at once, and must not be called from there.
 class GnmiTarget {
  public:
@@ -163,24 +164,9 @@ struct GnmiEndpoint {
   std::string username;
   std::function<std::string()> password;    // Asked before each call, from any thread.
   std::chrono::milliseconds timeout{5000};  // Of a keepalive, and the longest that a call should take.
-  // Puts the present certificates and key in its argument. Asked when the server is unavailable, from any
-  // thread.
+  // Puts the present certificates and key in its argument. Asked before a client connects again, from
+  // any thread.
   std::function<void(GnmiEndpoint&)> renew;
-};
-
-// Serves until it is destroyed.
-class GnmiServer {
- public:
-  virtual ~GnmiServer() = default;
-};
-
-struct GrpcModule {
-  static constexpr const char* kSymbol = "kHeliostatGrpc6";
-
-  // Connects when it is first used. It shares no connection, and no memory of failures, with other clients.
-  std::unique_ptr<GnmiTarget> (*connect)(const GnmiEndpoint& endpoint);
-  // Null if it cannot listen. The target outlives the server.
-  std::unique_ptr<GnmiServer> (*serve)(const GnmiEndpoint& endpoint, GnmiTarget& target);
 };
 
 }  // namespace heliostat

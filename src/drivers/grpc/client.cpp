@@ -1,178 +1,66 @@
-#include <grpcpp/generic/generic_stub.h>
+#include "drivers/grpc/client.h"
 
 #include <array>
-#include <functional>
-#include <mutex>
-#include <tuple>
 
-#include "drivers/grpc/event_thread.h"
+#include "base/check.h"
+#include "drivers/grpc/grpc_channel.h"
 #include "drivers/grpc/messages.h"
 #include "drivers/grpc/set_bytes.h"
 
-namespace heliostat::grpc_module {
+namespace heliostat::gnmi_wire {
 namespace {
 
-constexpr int kLongestReconnectPauseMs = 1000;
-
-// Longer than the driver's probes are apart, so only a silent device is pinged. A server hangs up at the
-// fourth ping with no answer from it in between, so no more than two may fit in the time that a call may
-// take.
-int keepalive_ms(const GnmiEndpoint& endpoint) {
-  return static_cast<int>(std::max(std::chrono::milliseconds(2000), endpoint.timeout / 2).count());
+std::string encode_subscription(const GnmiSubscription& wanted) {
+  gnmi::SubscribeRequest request;
+  gnmi::SubscriptionList& list = *request.mutable_subscribe();
+  encode_scope(wanted.scope, list);
+  list.set_encoding(static_cast<gnmi::Encoding>(wanted.scope.encoding));
+  list.set_updates_only(wanted.updates_only);
+  for (const std::string& path : wanted.paths) {
+    gnmi::Subscription& subscription = *list.add_subscription();
+    encode(path, request_fields(wanted.scope), *subscription.mutable_path());
+    subscription.set_mode(static_cast<gnmi::SubscriptionMode>(wanted.mode));
+    subscription.set_sample_interval(wanted.sample_interval.count());
+  }
+  return request.SerializeAsString();
 }
 
-std::unexpected<GnmiError> error_of(const grpc::Status& status) {
-  if (status.ok()) return std::unexpected(GnmiError{.message = "it ended the subscription"});
-  return std::unexpected(
-      GnmiError{static_cast<GnmiError::Code>(status.error_code()), status.error_message()});
-}
-
-class Call {
- public:
-  Call(const GnmiEndpoint& endpoint, const GnmiPatience& patience)
-      : on_stop_(patience.stop, [this] { context_.TryCancel(); }) {
-    if (patience.timeout != GnmiPatience().timeout)
-      context_.set_deadline(std::chrono::system_clock::now() + patience.timeout);
-    if (endpoint.username.empty()) return;
-    context_.AddMetadata("username", endpoint.username);
-    context_.AddMetadata("password", endpoint.password());
-  }
-
-  grpc::ClientContext* get() { return &context_; }
-
- private:
-  grpc::ClientContext context_;
-  std::stop_callback<std::function<void()>> on_stop_;
-};
-
-class ClientStream final : public GnmiStream {
- public:
-  ClientStream(gnmi::gNMI::Stub stub, grpc::CompletionQueue& queue, const GnmiEndpoint& endpoint,
-               const GnmiSubscription& wanted, const GnmiPatience& patience, OnNotification each)
-      : call_(endpoint, patience),
-        each_(std::move(each)),
-        stream_(stub.PrepareAsyncSubscribe(call_.get(), &queue)) {
-    gnmi::SubscribeRequest request;
-    gnmi::SubscriptionList& list = *request.mutable_subscribe();
-    encode_scope(wanted.scope, list);
-    list.set_encoding(static_cast<gnmi::Encoding>(wanted.scope.encoding));
-    list.set_updates_only(wanted.updates_only);
-    for (const std::string& path : wanted.paths) {
-      gnmi::Subscription& subscription = *list.add_subscription();
-      encode(path, request_fields(wanted.scope), *subscription.mutable_path());
-      subscription.set_mode(static_cast<gnmi::SubscriptionMode>(wanted.mode));
-      subscription.set_sample_interval(wanted.sample_interval.count());
-    }
-    stream_->StartCall(tag_of([this, request](bool ok) {
-      ok ? stream_->Write(request, tag_of([this](bool /*ok*/) { read(); })) : finish();
-    }));
-  }
-  ClientStream(const ClientStream&) = delete;
-  ClientStream& operator=(const ClientStream&) = delete;
-  ~ClientStream() override {
-    call_.get()->TryCancel();
-    ended_.wait();
-  }
-
- private:
-  void read() {
-    stream_->Read(&response_, tag_of([this](bool ok) {
-      if (!ok) return finish();
-      old_error_ = decode(response_.error());
-      if (old_error_) {
-        call_.get()->TryCancel();
-        return finish();
-      }
-      GnmiNotification notification{.time = response_.update().timestamp(),
-                                    .synced = response_.sync_response()};
-      decode_changes(response_.update(), notification);
-      each_(std::move(notification));
-      read();
-    }));
-  }
-
-  void finish() {
-    stream_->Finish(&status_, tag_of([this, end = end_](bool /*ok*/) {
-      each_(old_error_ ? std::unexpected(*old_error_) : error_of(status_));
-      end->set_value();
-    }));
-  }
-
-  Call call_;
-  OnNotification each_;
-  std::unique_ptr<grpc::ClientAsyncReaderWriter<gnmi::SubscribeRequest, gnmi::SubscribeResponse>> stream_;
-  gnmi::SubscribeResponse response_;
-  grpc::Status status_;
-  std::optional<GnmiError> old_error_;
-  std::shared_ptr<std::promise<void>> end_ = std::make_shared<std::promise<void>>();
-  std::future<void> ended_ = end_->get_future();
-};
-
-struct BytesCall : Call {
-  using Call::Call;
-
-  std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
-  grpc::ByteBuffer response;
-  grpc::Status status;
-};
-
-std::shared_ptr<grpc::Channel> open_channel(const GnmiEndpoint& endpoint) {
-  grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(kMostMessageBytes);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
-  arguments.SetInt(GRPC_ARG_MINIMAL_STACK, 1);
-  arguments.SetInt(GRPC_ARG_ENABLE_DEADLINE_CHECKS, 1);
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
-  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_ms(endpoint));
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(endpoint.timeout.count()));
-  // After a GOAWAY, calls take a new connection. More pings on the old one would end its subscription.
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 2);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kLongestReconnectPauseMs);
-  if (!endpoint.server_name.empty()) arguments.SetSslTargetNameOverride(endpoint.server_name);
-  const auto credentials =
-      endpoint.tls ? grpc::SslCredentials({endpoint.authority, endpoint.key, endpoint.certificate})
-                   : grpc::InsecureChannelCredentials();
-  return grpc::CreateCustomChannel(endpoint.address, credentials, arguments);
+GnmiResult<GnmiNotification> decode_notification(std::string_view bytes) {
+  InArena<gnmi::SubscribeResponse> response;
+  HELIO_TRY(parse(bytes, *response.get()));
+  if (std::optional<GnmiError> error = decode(response->error())) return std::unexpected(*std::move(error));
+  GnmiNotification notification{.time = response->update().timestamp(), .synced = response->sync_response()};
+  decode_changes(response->update(), notification);
+  return notification;
 }
 
 class Client final : public GnmiTarget {
  public:
-  explicit Client(GnmiEndpoint endpoint)
-      : endpoint_(std::move(endpoint)), opened_with_(endpoint_), channel_(open_channel(endpoint_)) {}
+  Client(GrpcLoop& loop, const GnmiEndpoint& endpoint, GrpcTls tls)
+      : loop_(loop), channel_(std::make_unique<GrpcChannel>(loop, endpoint, std::move(tls))) {}
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client() override {
+    loop_.dispatch_and_wait([this] { channel_.reset(); });
+  }
 
   void start_set(GnmiSet set, const GnmiPatience& patience, OnSetDone done) override {
-    const auto call = std::make_shared<BytesCall>(endpoint_, patience);
-    call->reader =
-        grpc::GenericStub(channel()).PrepareUnaryCall(call->get(), kSetMethod, encode_set(set), &queue_);
-    call->reader->StartCall();
-    call->reader->Finish(&call->response, &call->status, tag_of([call, done = std::move(done)](bool /*ok*/) {
-      done(call->status.ok() ? decode_set_answer(call->response) : error_of(call->status));
-    }));
+    ask({kSetMethod, encode_set(set), patience},
+        [done = std::move(done)](const GnmiResult<std::string>& answer) {
+          done(answer ? decode_set_answer(*answer) : std::unexpected(answer.error()));
+        });
   }
 
   // A server that lacks gRPC's health service says so, which will do.
   void knock(const GnmiPatience& patience) override {
-    const auto call = std::make_shared<BytesCall>(GnmiEndpoint(), patience);
-    const auto answered = std::make_shared<std::promise<void>>();
-    const grpc::Slice nothing;
-    call->reader = grpc::GenericStub(channel()).PrepareUnaryCall(call->get(), "/grpc.health.v1.Health/Check",
-                                                                 grpc::ByteBuffer(&nothing, 1), &queue_);
-    call->reader->StartCall();
-    call->reader->Finish(&call->response, &call->status,
-                         tag_of([call, answered](bool /*ok*/) { answered->set_value(); }));
-    answered->get_future().wait();
+    std::ignore =
+        ask_and_wait({.method = "/grpc.health.v1.Health/Check", .patience = patience, .logs_in = false});
   }
 
   GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
-    Call call(endpoint_, patience);
     gnmi::CapabilityResponse response;
-    if (const grpc::Status status = stub().Capabilities(call.get(), {}, &response); !status.ok())
-      return after_failure(status);
+    const std::string answer = HELIO_TRY(ask_and_wait({kCapabilitiesMethod, "", patience}));
+    HELIO_TRY(parse(answer, response));
     GnmiCapabilities found{.old_fields = std::ranges::any_of(
                                std::array{"0.1.", "0.2.", "0.3."},
                                [&](const char* old) { return response.gnmi_version().starts_with(old); })};
@@ -187,10 +75,9 @@ class Client final : public GnmiTarget {
     encode_scope(scope, request);
     encode(path, request_fields(scope), *request.add_path());
     request.set_encoding(static_cast<gnmi::Encoding>(scope.encoding));
-    Call call(endpoint_, patience);
+    const std::string answer = HELIO_TRY(ask_and_wait({kGetMethod, request.SerializeAsString(), patience}));
     gnmi::GetResponse response;
-    if (const grpc::Status status = stub().Get(call.get(), request, &response); !status.ok())
-      return after_failure(status);
+    HELIO_TRY(parse(answer, response));
     if (const std::optional<GnmiError> error = decode(response.error())) return std::unexpected(*error);
     GnmiNotification all;
     for (const gnmi::Notification& each : response.notification()) decode_changes(each, all);
@@ -199,47 +86,81 @@ class Client final : public GnmiTarget {
 
   std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
                                         OnNotification each) override {
-    return std::make_unique<ClientStream>(stub(), queue_, endpoint_, request, patience, std::move(each));
+    const auto listener = std::make_shared<OnNotification>(std::move(each));
+    GrpcCall call{kSubscribeMethod, encode_subscription(request), patience};
+    call.stays_open = true;
+    call.on_message = [listener](const std::string& bytes) -> GnmiResult<> {
+      (*listener)(HELIO_TRY(decode_notification(bytes)));
+      return {};
+    };
+    call.on_end = [listener](const GnmiResult<>& status) {
+      (*listener)(
+          std::unexpected(status ? GnmiError{.message = "it ended the subscription"} : status.error()));
+    };
+    return std::make_unique<Stream>(*this, start(std::move(call)));
   }
 
  private:
-  // A call keeps its channel alive.
-  std::shared_ptr<grpc::Channel> channel() {
-    const std::scoped_lock lock(mutex_);
-    return channel_;
-  }
-  gnmi::gNMI::Stub stub() { return {channel()}; }
-
-  // After a GOAWAY a channel connects again by itself, but with the certificates that it was opened with. So
-  // renewed ones get a new channel, while a subscription runs on in the old.
-  std::unexpected<GnmiError> after_failure(const grpc::Status& status) {
-    if (status.error_code() != grpc::UNAVAILABLE || !endpoint_.tls || !endpoint_.renew)
-      return error_of(status);
-    GnmiEndpoint present = endpoint_;
-    endpoint_.renew(present);
-    const auto files_of = [](const GnmiEndpoint& each) {
-      return std::tie(each.authority, each.certificate, each.key);
-    };
-    const std::scoped_lock lock(mutex_);
-    if (files_of(present) != files_of(opened_with_)) {
-      channel_ = open_channel(present);
-      opened_with_ = std::move(present);
+  class Stream final : public GnmiStream {
+   public:
+    Stream(Client& client, GrpcChannel::CallId id) : client_(client), id_(id) {}
+    Stream(const Stream&) = delete;
+    Stream& operator=(const Stream&) = delete;
+    ~Stream() override {
+      client_.loop_.dispatch_and_wait([this] { client_.channel_->forget(id_); });
     }
-    return error_of(status);
+
+   private:
+    Client& client_;
+    GrpcChannel::CallId id_;
+  };
+
+  GrpcChannel::CallId start(GrpcCall call) {
+    const GrpcChannel::CallId id = ++calls_;
+    if (loop_.is_here()) {
+      channel_->start(id, std::move(call));
+    } else {
+      loop_.post([this, id, call = std::move(call)]() mutable { channel_->start(id, std::move(call)); });
+    }
+    return id;
   }
 
-  const GnmiEndpoint endpoint_;
-  std::mutex mutex_;  // Guards the next two.
-  GnmiEndpoint opened_with_;
-  std::shared_ptr<grpc::Channel> channel_;
-  grpc::CompletionQueue queue_;
-  EventThread thread_{queue_};
+  // For a call that has exactly one answer.
+  void ask(GrpcCall call, std::function<void(GnmiResult<std::string>)> done) {
+    const auto answer = std::make_shared<std::optional<std::string>>();
+    const auto miscounted = [] {
+      return std::unexpected(GnmiError{GnmiError::Code::kInternal, "it did not send exactly one answer"});
+    };
+    call.on_message = [answer, miscounted](std::string bytes) {
+      return std::exchange(*answer, std::move(bytes)) ? miscounted() : GnmiResult<>();
+    };
+    call.on_end = [answer, miscounted, done = std::move(done)](const GnmiResult<>& status) {
+      if (!status) return done(std::unexpected(status.error()));
+      *answer ? done(std::move(**answer)) : done(miscounted());
+    };
+    start(std::move(call));
+  }
+
+  GnmiResult<std::string> ask_and_wait(GrpcCall call) {
+    HELIO_CHECK(!loop_.is_here());
+    const auto answer = std::make_shared<std::promise<GnmiResult<std::string>>>();
+    ask(std::move(call), [answer](GnmiResult<std::string> given) { answer->set_value(std::move(given)); });
+    return answer->get_future().get();
+  }
+
+  GrpcLoop& loop_;
+  std::unique_ptr<GrpcChannel> channel_;
+  std::atomic<GrpcChannel::CallId> calls_ = 0;
 };
 
 }  // namespace
+}  // namespace heliostat::gnmi_wire
 
-std::unique_ptr<GnmiTarget> make_client(const GnmiEndpoint& endpoint) {
-  return std::make_unique<Client>(endpoint);
+namespace heliostat {
+
+Result<std::unique_ptr<GnmiTarget>> make_gnmi_client(GrpcLoop& loop, const GnmiEndpoint& endpoint) {
+  return std::make_unique<gnmi_wire::Client>(loop, endpoint,
+                                             HELIO_TRY(make_grpc_tls(endpoint, GrpcSide::kClient)));
 }
 
-}  // namespace heliostat::grpc_module
+}  // namespace heliostat

@@ -4,7 +4,7 @@
 #include <charconv>
 #include <cmath>
 
-namespace heliostat::grpc_module {
+namespace heliostat::gnmi_wire {
 namespace {
 
 std::string json_string(std::string_view text) {
@@ -168,4 +168,4 @@ std::optional<GnmiError> decode(const gnmi::Error& error) {
                    error.message()};
 }
 
-}  // namespace heliostat::grpc_module
+}  // namespace heliostat::gnmi_wire

@@ -1,22 +1,24 @@
-// Between gNMI's messages and plain values. The files of this folder are built as a module, and may use only
-// gRPC, the standard library and drivers/gnmi/transport.h.
+// Between gNMI's messages and plain values.
 #pragma once
 
-#include <gnmi.grpc.pb.h>
-#include <grpcpp/grpcpp.h>
+#include <gnmi.pb.h>
 
 #include <algorithm>
 
 #include "drivers/gnmi/transport.h"
 
-namespace heliostat::grpc_module {
+namespace heliostat::gnmi_wire {
 
-std::unique_ptr<GnmiTarget> make_client(const GnmiEndpoint& endpoint);
-std::unique_ptr<GnmiServer> make_server(const GnmiEndpoint& endpoint, GnmiTarget& target);
+inline constexpr std::string_view kCapabilitiesMethod = "/gnmi.gNMI/Capabilities";
+inline constexpr std::string_view kGetMethod = "/gnmi.gNMI/Get";
+inline constexpr std::string_view kSetMethod = "/gnmi.gNMI/Set";
+inline constexpr std::string_view kSubscribeMethod = "/gnmi.gNMI/Subscribe";
 
-inline constexpr int kMostMessageBytes = 64 << 20;
-// A burst fits in one window and one frame, so nothing waits for flow control or pings to measure it.
-inline constexpr int kWindowBytes = 4 << 20;
+inline GnmiResult<> parse(std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  return std::unexpected(
+      GnmiError{GnmiError::Code::kInternal, "a " + message.GetTypeName() + " is malformed"});
+}
 
 inline std::string_view take_until(std::string_view& text, auto... ends) {
   const std::string_view taken = text.substr(0, std::min({text.find(ends)...}));
@@ -85,4 +87,4 @@ inline void encode_scope(const GnmiScope& scope, auto& message) {
   message.mutable_prefix()->set_origin(scope.origin);
 }
 
-}  // namespace heliostat::grpc_module
+}  // namespace heliostat::gnmi_wire

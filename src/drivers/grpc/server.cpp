@@ -1,26 +1,27 @@
-#include <deque>
-#include <latch>
-#include <mutex>
+#include "drivers/grpc/server.h"
 
-#include "drivers/grpc/event_thread.h"
+#include <sys/socket.h>
+
+#include <list>
+
+#include "drivers/grpc/grpc_connection.h"
 #include "drivers/grpc/messages.h"
 #include "drivers/grpc/set_bytes.h"
+#include "drivers/host_names.h"
+#include "runtime/system/name_cache.h"
 
-namespace heliostat::grpc_module {
+namespace heliostat::gnmi_wire {
 namespace {
 
-using Service = gnmi::gNMI::WithRawMethod_Set<gnmi::gNMI::WithAsyncMethod_Capabilities<
-    gnmi::gNMI::WithAsyncMethod_Get<gnmi::gNMI::WithAsyncMethod_Subscribe<gnmi::gNMI::Service>>>>;
+using StreamId = GrpcConnection::StreamId;
 
-grpc::Status status_of(const GnmiError& error) {
-  return {static_cast<grpc::StatusCode>(error.code), error.message};
+std::unexpected<GnmiError> not_done(const char* what) {
+  return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, what});
 }
 
-grpc::Status not_done(const char* what) { return {grpc::StatusCode::UNIMPLEMENTED, what}; }
-
-grpc::Status check_encoding(const GnmiCapabilities& offered, GnmiEncoding encoding) {
-  return std::ranges::count(offered.encodings, encoding) > 0 ? grpc::Status::OK
-                                                             : not_done("that encoding is not supported");
+GnmiResult<> check_encoding(const GnmiCapabilities& offered, GnmiEncoding encoding) {
+  if (std::ranges::count(offered.encodings, encoding) > 0) return {};
+  return not_done("that encoding is not supported");
 }
 
 // The elements without keys that all of its paths start with.
@@ -68,28 +69,31 @@ gnmi::CapabilityResponse encode_capabilities(const GnmiCapabilities& offered) {
   return response;
 }
 
-GnmiCapabilities offered_by(GnmiTarget& target) {
-  return target.capabilities({}).value_or(GnmiCapabilities());
-}
-
-grpc::Status answer_get(GnmiTarget& target, const gnmi::GetRequest& request, gnmi::GetResponse& response) {
-  const GnmiCapabilities offered = offered_by(target);
+GnmiResult<std::string> answer_get(GnmiTarget& target, const GnmiCapabilities& offered,
+                                   std::string_view bytes) {
+  gnmi::GetRequest request;
+  HELIO_TRY(parse(bytes, request));
   const auto encoding = static_cast<GnmiEncoding>(request.encoding());
-  if (grpc::Status status = check_encoding(offered, encoding); !status.ok()) return status;
+  HELIO_TRY(check_encoding(offered, encoding));
+  gnmi::GetResponse response;
   for (const gnmi::Path& path : request.path()) {
     GnmiScope scope{.encoding = encoding, .old_fields = offered.old_fields};
     take_scope(request.prefix(), path, scope);
-    const auto values = target.get(scope, decode(decode("", request.prefix()), path), {});
-    if (!values) return status_of(values.error());
-    encode_notification(*values, scope, *response.add_notification());
+    const GnmiNotification values =
+        HELIO_TRY(target.get(scope, decode(decode("", request.prefix()), path), {}));
+    encode_notification(values, scope, *response.add_notification());
   }
-  return grpc::Status::OK;
+  return response.SerializeAsString();
 }
 
-grpc::Status read_subscription(const gnmi::SubscribeRequest& request, const GnmiCapabilities& offered,
-                               GnmiSubscription& wanted) {
-  if (!request.has_subscribe())
-    return {grpc::StatusCode::INVALID_ARGUMENT, "the first message must be a subscription list"};
+// Returns whether the values are wanted only once.
+GnmiResult<bool> read_subscription(std::string_view bytes, const GnmiCapabilities& offered,
+                                   GnmiSubscription& wanted) {
+  gnmi::SubscribeRequest request;
+  if (!parse(bytes, request) || !request.has_subscribe()) {
+    return std::unexpected(
+        GnmiError{GnmiError::Code::kInvalidArgument, "the first message must be a subscription list"});
+  }
   const gnmi::SubscriptionList& list = request.subscribe();
   const bool once = list.mode() == gnmi::SubscriptionList::ONCE;
   if (!once && list.mode() != gnmi::SubscriptionList::STREAM)
@@ -103,202 +107,133 @@ grpc::Status read_subscription(const gnmi::SubscribeRequest& request, const Gnmi
   }
   wanted.scope.encoding = static_cast<GnmiEncoding>(list.encoding());
   wanted.scope.old_fields = offered.old_fields;
-  return check_encoding(offered, wanted.scope.encoding);
+  HELIO_TRY(check_encoding(offered, wanted.scope.encoding));
+  return once;
 }
 
-// Each call holds a copy, and the server waits for the last to go. So a call may use the queue while it
-// lives.
-using ServerHold = std::shared_ptr<void>;
-
-// A call lives for as long as the sequel of one of its operations holds it.
-template <class Request, class Response>
-struct UnaryCall : std::enable_shared_from_this<UnaryCall<Request, Response>> {
-  explicit UnaryCall(ServerHold server) : hold(std::move(server)) {}
-
-  void answer(const Response& response, const grpc::Status& status = {}) {
-    writer.Finish(response, status, tag_of([self = this->shared_from_this()](bool /*ok*/) {}));
-  }
-
-  ServerHold hold;
-  grpc::ServerContext context;
-  Request request;
-  grpc::ServerAsyncResponseWriter<Response> writer{&context};
-};
-
-class SubscribeCall : public std::enable_shared_from_this<SubscribeCall> {
+// One client's connection. The target may answer a Set after it has gone, so answers hold it only weakly.
+class Visitor : public std::enable_shared_from_this<Visitor> {
  public:
-  explicit SubscribeCall(ServerHold hold) : hold_(std::move(hold)) {}
-
-  // Calls `accepted` when a client has come.
-  void await(Service& service, grpc::ServerCompletionQueue& queue, GnmiTarget& target,
-             std::function<void()> accepted) {
-    const auto self = shared_from_this();
-    void* on_end = tag_of([self](bool /*ok*/) {
-      self->ended_ = true;
-      self->stream_.reset();
-    });
-    context_.AsyncNotifyWhenDone(on_end);
-    service.RequestSubscribe(&context_, &call_, &queue, &queue,
-                             tag_of([self, &target, on_end, accepted = std::move(accepted)](bool came) {
-                               if (!came)
-                                 return sequel_of(on_end).reset();  // A call that never began does not end.
-                               accepted();
-                               self->call_.Read(&self->request_, tag_of([self, &target](bool /*ok*/) {
-                                 self->subscribe(target);
-                               }));
-                             }));
-  }
+  Visitor(GrpcLoop& loop, Descriptor socket, SSL_CTX* tls, GnmiTarget& target, std::function<void()> on_close)
+      : target_(target),
+        offered_(target.capabilities({}).value_or(GnmiCapabilities())),
+        name_(std::to_string(socket.get())),
+        on_close_(std::move(on_close)),
+        connection_(loop, std::move(socket), GrpcSide::kServer, tls,
+                    [this](GrpcConnection::Event& event) { take(event); }) {}
 
  private:
-  static constexpr std::size_t kMostQueued = 1 << 16;
-
-  void subscribe(GnmiTarget& target) {
-    if (ended_) return;
-    if (const grpc::Status status = read_subscription(request_, offered_by(target), wanted_); !status.ok()) {
-      const std::scoped_lock lock(mutex_);
-      last_word_ = status;
-      return write_next();
-    }
-    wanted_.connection = context_.peer();
-    stream_ =
-        target.subscribe(wanted_, {}, [this](GnmiResult<GnmiNotification> news) { add(std::move(news)); });
+  void take(const GrpcConnection::Event& event) {
+    using enum GrpcConnection::Event::Kind;
+    if (event.kind == kClosed) return std::exchange(on_close_, nullptr)();
+    if (event.kind == kEnd) subscriptions_.erase(event.stream);
+    if (event.kind != kMessage) return;
+    if (const GnmiResult<> begun = begin(event.stream, event.method, event.message); !begun)
+      connection_.finish(event.stream, begun);
   }
 
-  void add(GnmiResult<GnmiNotification> news) {
-    const std::scoped_lock lock(mutex_);
-    if (last_word_) return;
-    if (!news) {
-      last_word_ = status_of(news.error());
-    } else if (queue_.size() == kMostQueued) {
-      queue_.clear();
-      last_word_ = grpc::Status(grpc::StatusCode::RESOURCE_EXHAUSTED, "the subscriber reads too slowly");
-    } else {
-      if (news->synced && request_.subscribe().mode() == gnmi::SubscriptionList::ONCE) last_word_.emplace();
-      queue_.push_back(*std::move(news));
-    }
-    if (!writing_) write_next();
+  GnmiResult<> begin(StreamId id, std::string_view method, std::string_view request) {
+    if (method == kSetMethod) return begin_set(id, request);
+    if (method == kSubscribeMethod) return subscribe(id, request);
+    if (method == kGetMethod) return answer(id, HELIO_TRY(answer_get(target_, offered_, request)));
+    if (method == kCapabilitiesMethod) return answer(id, encode_capabilities(offered_).SerializeAsString());
+    return not_done("there is no such method");
   }
 
-  // With the lock held.
-  void write_next() {
-    writing_ = !queue_.empty() || last_word_;
-    if (!writing_) return;
-    if (queue_.empty()) return call_.Finish(*last_word_, tag_of([self = shared_from_this()](bool /*ok*/) {}));
-    InArena<gnmi::SubscribeResponse> response;
-    if (queue_.front().synced) {
-      response->set_sync_response(true);
-    } else {
-      encode_notification(queue_.front(), wanted_.scope, *response->mutable_update());
-    }
-    queue_.pop_front();
-    call_.Write(*response.get(), tag_of([self = shared_from_this()](bool ok) {
-      const std::scoped_lock lock(self->mutex_);
-      if (ok) self->write_next();
-    }));
+  GnmiResult<> answer(StreamId id, std::string_view response) {
+    connection_.reply(id, response);
+    connection_.finish(id, {});
+    return {};
   }
 
-  ServerHold hold_;
-  grpc::ServerContext context_;
-  grpc::ServerAsyncReaderWriter<gnmi::SubscribeResponse, gnmi::SubscribeRequest> call_{&context_};
-  gnmi::SubscribeRequest request_;
-  GnmiSubscription wanted_;
-  std::unique_ptr<GnmiStream> stream_;
-  bool ended_ = false;
-  std::mutex mutex_;  // Guards all that follows.
-  std::deque<GnmiNotification> queue_;
-  std::optional<grpc::Status> last_word_;  // Follows the queue.
-  bool writing_ = false;
+  GnmiResult<> begin_set(StreamId id, std::string_view request) {
+    ReceivedSet received = HELIO_TRY(decode_set(request));
+    target_.start_set(std::move(received.set), {},
+                      [weak = weak_from_this(), id,
+                       response = std::move(received.answer)](const GnmiResult<GnmiTime>& time) mutable {
+                        const std::shared_ptr<Visitor> self = weak.lock();
+                        if (!self) return;
+                        if (!time && !self->offered_.old_fields)
+                          return self->connection_.finish(id, std::unexpected(time.error()));
+                        std::ignore = self->answer(id, time ? stamp_answer(std::move(response), *time)
+                                                            : failed_answer(time.error()));
+                      });
+    return {};
+  }
+
+  GnmiResult<> subscribe(StreamId id, std::string_view request) {
+    GnmiSubscription wanted{.connection = name_};
+    const bool once = HELIO_TRY(read_subscription(request, offered_, wanted));
+    subscriptions_[id] = target_.subscribe(
+        wanted, {}, [this, id, once, scope = wanted.scope](const GnmiResult<GnmiNotification>& news) {
+          if (!news) return connection_.finish(id, std::unexpected(news.error()));
+          InArena<gnmi::SubscribeResponse> response;
+          news->synced ? response->set_sync_response(true)
+                       : encode_notification(*news, scope, *response->mutable_update());
+          connection_.reply(id, response->SerializeAsString());
+          if (once && news->synced) connection_.finish(id, {});
+        });
+    return {};
+  }
+
+  GnmiTarget& target_;
+  const GnmiCapabilities offered_;
+  const std::string name_;
+  std::function<void()> on_close_;
+  GrpcConnection connection_;
+  std::map<StreamId, std::unique_ptr<GnmiStream>> subscriptions_;
 };
 
 class Server final : public GnmiServer {
  public:
-  Server(const GnmiEndpoint& endpoint, GnmiTarget& target) : target_(target) {
-    grpc::ServerBuilder builder;
-    queue_ = builder.AddCompletionQueue();
-    grpc::SslServerCredentialsOptions tls(endpoint.authority.empty()
-                                              ? GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE
-                                              : GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-    tls.pem_root_certs = endpoint.authority;
-    tls.pem_key_cert_pairs.push_back({endpoint.key, endpoint.certificate});
-    server_ = builder
-                  .AddListeningPort(endpoint.address, endpoint.tls ? grpc::SslServerCredentials(tls)
-                                                                   : grpc::InsecureServerCredentials())
-                  .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
-                  .AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0)
-                  .AddChannelArgument(GRPC_ARG_MINIMAL_STACK, 1)
-                  .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
-                  .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes)
-                  .AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes)
-                  .SetMaxReceiveMessageSize(GRPC_DEFAULT_MAX_RECV_MESSAGE_LENGTH)
-                  .RegisterService(&service_)
-                  .BuildAndStart();
-    thread_.emplace(*queue_);
-    const ServerHold hold(&calls_gone_, [](std::latch* gone) { gone->count_down(); });
-    if (!server_) return;
-    serve<gnmi::CapabilityRequest, gnmi::CapabilityResponse>(
-        hold, &Service::RequestCapabilities,
-        [this](const auto& call) { call->answer(encode_capabilities(offered_)); });
-    serve<gnmi::GetRequest, gnmi::GetResponse>(hold, &Service::RequestGet, [this](const auto& call) {
-      gnmi::GetResponse response;
-      const grpc::Status status = answer_get(target_, call->request, response);
-      call->answer(response, status);
-    });
-    serve<grpc::ByteBuffer, grpc::ByteBuffer>(hold, &Service::RequestSet,
-                                              [this](const auto& call) { take_set(call); });
-    serve_subscriptions(hold);
-  }
-  Server(const Server&) = delete;
-  Server& operator=(const Server&) = delete;
-  ~Server() override {
-    if (server_) server_->Shutdown(std::chrono::system_clock::now());
-    calls_gone_.wait();  // The target still answers a Set that was cancelled.
-  }
+  Server(GrpcLoop& loop, GrpcTls tls, GnmiTarget& target)
+      : loop_(loop), tls_(std::move(tls)), target_(target) {}
 
-  [[nodiscard]] bool listening() const { return server_ != nullptr; }
+  // A name may have addresses that this machine lacks, so one is enough.
+  Result<> listen(const Address& address) {
+    Result<> outcome;
+    const NameCache::Addresses hosts = HELIO_TRY(NameCache::look_up_in_system(address.host));
+    for (const std::string& host : hosts) {
+      Result<Descriptor> socket = open_listener({host, address.port});
+      if (!socket) outcome = std::unexpected(socket.error());
+      if (!socket) continue;
+      const int number = socket->get();
+      listeners_.emplace_back(loop_.events(), *std::move(socket), [this, number] { accept(number); });
+    }
+    return listeners_.empty() ? outcome : Result<>();
+  }
 
  private:
-  template <class Request, class Response>
-  void serve(const ServerHold& hold, auto await, auto handle) {
-    const auto call = std::make_shared<UnaryCall<Request, Response>>(hold);
-    (service_.*await)(&call->context, &call->request, &call->writer, queue_.get(), queue_.get(),
-                      tag_of([this, await, handle, call](bool came) {
-                        if (!came) return;
-                        handle(call);
-                        serve<Request, Response>(call->hold, await, handle);
-                      }));
+  void accept(int listener) {
+    Descriptor socket(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (socket.get() < 0) {
+      // Without a descriptor for the newcomer, the loop would spin.
+      if ((errno == EMFILE || errno == ENFILE) && !visitors_.empty()) visitors_.pop_back();
+      return;
+    }
+    const auto place = visitors_.emplace(visitors_.end());
+    *place = std::make_shared<Visitor>(loop_, std::move(socket), tls_.get(), target_,
+                                       [this, place] { visitors_.erase(place); });
   }
 
-  void serve_subscriptions(const ServerHold& hold) {
-    std::make_shared<SubscribeCall>(hold)->await(service_, *queue_, target_,
-                                                 [this, hold] { serve_subscriptions(hold); });
-  }
-
-  void take_set(const std::shared_ptr<UnaryCall<grpc::ByteBuffer, grpc::ByteBuffer>>& call) {
-    GnmiResult<ReceivedSet> received = decode_set(call->request);
-    if (!received) return call->answer({}, status_of(received.error()));
-    target_.start_set(std::move(received->set), {},
-                      [call, old = offered_.old_fields,
-                       answer = std::move(received->answer)](const GnmiResult<GnmiTime>& time) mutable {
-                        if (time) return call->answer(stamp_answer(std::move(answer), *time));
-                        old ? call->answer(failed_answer(time.error()))
-                            : call->answer({}, status_of(time.error()));
-                      });
-  }
-
+  GrpcLoop& loop_;
+  GrpcTls tls_;
   GnmiTarget& target_;
-  const GnmiCapabilities offered_ = offered_by(target_);
-  Service service_;
-  std::unique_ptr<grpc::ServerCompletionQueue> queue_;
-  std::unique_ptr<grpc::Server> server_;
-  std::latch calls_gone_{1};
-  std::optional<EventThread> thread_;
+  std::list<EventLoop::Watch> listeners_;
+  std::list<std::shared_ptr<Visitor>> visitors_;
 };
 
 }  // namespace
+}  // namespace heliostat::gnmi_wire
 
-std::unique_ptr<GnmiServer> make_server(const GnmiEndpoint& endpoint, GnmiTarget& target) {
-  auto server = std::make_unique<Server>(endpoint, target);
-  return server->listening() ? std::move(server) : nullptr;
+namespace heliostat {
+
+Result<std::unique_ptr<GnmiServer>> serve_gnmi(GrpcLoop& loop, const GnmiEndpoint& endpoint,
+                                               GnmiTarget& target) {
+  auto server = std::make_unique<gnmi_wire::Server>(
+      loop, HELIO_TRY(make_grpc_tls(endpoint, GrpcSide::kServer)), target);
+  HELIO_TRY(server->listen(split_address(endpoint.address)));
+  return server;
 }
 
-}  // namespace heliostat::grpc_module
+}  // namespace heliostat

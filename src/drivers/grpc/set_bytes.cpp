@@ -5,7 +5,7 @@
 
 #include "drivers/grpc/messages.h"
 
-namespace heliostat::grpc_module {
+namespace heliostat::gnmi_wire {
 namespace {
 
 using protozero::pbf_reader;
@@ -16,21 +16,10 @@ using Response = gnmi::SetResponse;
 constexpr std::size_t kUsualPathLetters = 112;
 constexpr std::size_t kParserPadding = 64;  // Spares simdjson a copy.
 
-grpc::ByteBuffer buffer_of(std::string bytes) {
-  auto* owner =
-      new std::string(std::move(bytes));  // NOLINT(cppcoreguidelines-owning-memory): the slice frees it.
-  const grpc::Slice slice(
-      owner->data(), owner->size(),
-      [](void* each) { std::default_delete<std::string>()(static_cast<std::string*>(each)); }, owner);
-  return {&slice, 1};
-}
-
 template <class T>
-GnmiResult<T> read_message(const grpc::ByteBuffer& buffer, const auto& read) {
-  grpc::Slice slice;
-  if (!buffer.TrySingleSlice(&slice).ok()) static_cast<void>(buffer.DumpToSingleSlice(&slice));
+GnmiResult<T> read_message(std::string_view buffer, const auto& read) {
   try {
-    return read(pbf_reader(reinterpret_cast<const char*>(slice.begin()), slice.size()));
+    return read(pbf_reader(buffer.data(), buffer.size()));
   } catch (const protozero::exception&) {
     return std::unexpected(GnmiError{GnmiError::Code::kInvalidArgument, "a Set's message is malformed"});
   }
@@ -207,7 +196,7 @@ GnmiResult<ReceivedSet> read_set(pbf_reader request) {
 
 }  // namespace
 
-grpc::ByteBuffer encode_set(const GnmiSet& set) {
+std::string encode_set(const GnmiSet& set) {
   Request rest;
   encode_scope(set.scope, rest);
   if (set.election) {
@@ -222,7 +211,7 @@ grpc::ByteBuffer encode_set(const GnmiSet& set) {
       const bool typed = set.scope.typed_leaves && update.is_bare_leaf();
       encode(update, 0, typed ? GnmiEncoding::kProto : set.scope.encoding, fields, *rest.add_update());
     }
-    return buffer_of(rest.SerializeAsString());
+    return rest.SerializeAsString();
   }
   const int value_field = set.scope.encoding == GnmiEncoding::kJsonIetf
                               ? gnmi::TypedValue::kJsonIetfValFieldNumber
@@ -240,11 +229,11 @@ grpc::ByteBuffer encode_set(const GnmiSet& set) {
     open_field(bytes, gnmi::Update::kValFieldNumber, value_size);
     put_field(bytes, value_field, update.value);
   }
-  return buffer_of(std::move(bytes));
+  return bytes;
 }
 
 // An old server reports a failure inside its answer: for the whole Set, or only for the entry at fault.
-GnmiResult<GnmiTime> decode_set_answer(const grpc::ByteBuffer& response) {
+GnmiResult<GnmiTime> decode_set_answer(std::string_view response) {
   std::optional<GnmiError> failure;
   const auto take_error = [&](std::string_view bytes) {
     const std::optional<GnmiError> error = decode(parsed<gnmi::Error>(bytes));
@@ -274,20 +263,20 @@ GnmiResult<GnmiTime> decode_set_answer(const grpc::ByteBuffer& response) {
   return failure ? std::unexpected(*failure) : time;
 }
 
-grpc::ByteBuffer failed_answer(const GnmiError& error) {
+std::string failed_answer(const GnmiError& error) {
   Response response;
   response.mutable_message()->set_code(static_cast<std::uint32_t>(error.code));
   response.mutable_message()->set_message(error.message);
-  return buffer_of(response.SerializeAsString());
+  return response.SerializeAsString();
 }
 
-GnmiResult<ReceivedSet> decode_set(const grpc::ByteBuffer& request) {
+GnmiResult<ReceivedSet> decode_set(std::string_view request) {
   return read_message<ReceivedSet>(request, read_set);
 }
 
-grpc::ByteBuffer stamp_answer(std::string answer, GnmiTime time) {
+std::string stamp_answer(std::string answer, GnmiTime time) {
   if (time != 0) pbf_writer(answer).add_int64(Response::kTimestampFieldNumber, time);
-  return buffer_of(std::move(answer));
+  return answer;
 }
 
-}  // namespace heliostat::grpc_module
+}  // namespace heliostat::gnmi_wire

@@ -2,24 +2,20 @@
 // each, which took half of a device's and of an agent's time.
 #pragma once
 
-#include <grpcpp/support/byte_buffer.h>
-
 #include "drivers/gnmi/transport.h"
 
-namespace heliostat::grpc_module {
+namespace heliostat::gnmi_wire {
 
-inline constexpr const char* kSetMethod = "/gnmi.gNMI/Set";
-
-grpc::ByteBuffer encode_set(const GnmiSet& set);
-GnmiResult<GnmiTime> decode_set_answer(const grpc::ByteBuffer& response);
+std::string encode_set(const GnmiSet& set);
+GnmiResult<GnmiTime> decode_set_answer(std::string_view response);
 
 struct ReceivedSet {
   GnmiSet set;
   std::string answer;  // Should it succeed, but for the timestamp.
 };
-GnmiResult<ReceivedSet> decode_set(const grpc::ByteBuffer& request);
-grpc::ByteBuffer stamp_answer(std::string answer, GnmiTime time);
+GnmiResult<ReceivedSet> decode_set(std::string_view request);
+std::string stamp_answer(std::string answer, GnmiTime time);
 // As an old server says that a Set has failed.
-grpc::ByteBuffer failed_answer(const GnmiError& error);
+std::string failed_answer(const GnmiError& error);
 
-}  // namespace heliostat::grpc_module
+}  // namespace heliostat::gnmi_wire

@@ -1,20 +1,17 @@
 #include "emulation/device/gnmi_device.h"
 
-#include <sys/prctl.h>
-
-#include <condition_variable>
 #include <deque>
 #include <list>
 #include <map>
 #include <mutex>
 #include <random>
-#include <thread>
 
 #include "base/work_list.h"
 #include "emulation/device/ocs_config.h"
 #include "emulation/device/state_view.h"
 #include "emulation/device/wording.h"
 #include "emulation/switch/optics.h"
+#include "runtime/system/clock.h"
 
 namespace heliostat {
 namespace {
@@ -28,8 +25,6 @@ constexpr Duration kMergePeriod = 50ms;
 constexpr Duration kSamplePeriod = 100ms;
 // Transceivers lock a little sooner than the fabric allows, so that a timer which fires late loses no frames.
 constexpr Duration kLockMargin = 50ms;
-
-Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }
 
 std::unexpected<GnmiError> unimplemented(std::string message) {
   return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, std::move(message)});
@@ -69,7 +64,7 @@ class Subscription final : public GnmiStream {
 
 class GnmiDevice final : public GnmiTarget {
  public:
-  GnmiDevice(const Fabric& fabric, const DeviceOptions& options)
+  GnmiDevice(GrpcLoop& loop, const Fabric& fabric, const DeviceOptions& options)
       : names_(options.ports),
         habits_(options.habits),
         one_command_(!fabric.demand_aware.overlapping_moves),
@@ -82,12 +77,16 @@ class GnmiDevice final : public GnmiTarget {
         ports_(names_.count),
         to_forward_(names_.count),
         to_publish_(names_.count),
-        outputs_to_publish_(names_.count) {
+        outputs_to_publish_(names_.count),
+        alarm_(loop, [this] {
+          const std::scoped_lock lock(mutex_);
+          advance();
+        }) {
+    const std::scoped_lock lock(mutex_);
     for (const SwitchPort port : options.failed) optics_.set_failed(port, true);
-    optics_.apply(steady_now(), {}, {});
+    optics_.apply(clock_now(), {}, {});
     for (const TorId tor : ports_.ids()) to_publish_.add(tor);
     advance();
-    timer_ = std::jthread([this](const std::stop_token& stop) { keep_time(stop); });
   }
 
   GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& /*patience*/) override {
@@ -103,11 +102,9 @@ class GnmiDevice final : public GnmiTarget {
     if (const GnmiResult<> admitted = admit(request); !admitted)
       return done(std::unexpected(admitted.error()));
     const bool late = habits_.late_sets && request.deletes.size() + request.updates.size() > 1;
-    waiting_sets_.emplace(steady_now() + (late ? kLateSet : 0s),
+    waiting_sets_.emplace(clock_now() + (late ? kLateSet : 0s),
                           WaitingSet{std::move(request), std::move(done)});
-    const Time was_due = due_;
     advance();
-    if (due_ < was_due) changed_.notify_one();
   }
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
@@ -201,17 +198,6 @@ class GnmiDevice final : public GnmiTarget {
     return config_.admit(set);
   }
 
-  void keep_time(const std::stop_token& stop) {
-    prctl(PR_SET_TIMERSLACK, 1);  // Or each move would take 50 microseconds longer.
-    std::unique_lock lock(mutex_);
-    while (!stop.stop_requested()) {
-      const Time due = due_;
-      const Time now = steady_now();
-      if (!changed_.wait_for(lock, stop, std::min(due, now + 1h) - now, [&] { return due_ < due; }))
-        advance();
-    }
-  }
-
   void land_sets(Time now) {
     while (!waiting_sets_.empty() && waiting_sets_.begin()->first <= now) {
       WaitingSet set = std::move(waiting_sets_.extract(waiting_sets_.begin()).mapped());
@@ -265,28 +251,27 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   void advance() {
-    const Time now = steady_now();
+    const Time now = clock_now();
     land_sets(now);
     carry_out_orders(now);
     forward(now);  // A mirror that had turned already is tuned at once.
     DeviceNews news;
-    due_ = optics_.poll(now, news);
+    Time due = optics_.poll(now, news);
     for (const PortReport report : news.ports) touch(report.src, !report.tuned);
     if (news.failed) take_failures(*news.failed);
     if (!to_publish_.empty()) unpublished_since_ = std::min(unpublished_since_, now);
     // News of dark ports goes with that of the next light, if that is near.
     const bool at_intervals = habits_.polls || habits_.merges_updates;
     if (at_intervals || !news.ports.empty() || news.failed ||
-        due_ - longest_hold_ > std::min(unpublished_since_, now))
+        due - longest_hold_ > std::min(unpublished_since_, now))
       publish(now);
-    if (!waiting_sets_.empty()) due_ = std::min(due_, waiting_sets_.begin()->first);
-    if (!locking_.empty()) due_ = std::min(due_, locking_.front().first);
-    if (!orders_.empty()) due_ = std::min(due_, orders_.front().at);
-    if (!to_publish_.empty() && publish_at_ != kLongAgo) due_ = std::min(due_, publish_at_);
-    if (!habits_.samples) return;
+    if (!waiting_sets_.empty()) due = std::min(due, waiting_sets_.begin()->first);
+    if (!locking_.empty()) due = std::min(due, locking_.front().first);
+    if (!orders_.empty()) due = std::min(due, orders_.front().at);
+    if (!to_publish_.empty() && publish_at_ != kLongAgo) due = std::min(due, publish_at_);
     if (now >= sample_at_) tell_subscribers(all_rows());
-    sample_at_ = next_multiple(now, kSamplePeriod);
-    due_ = std::min(due_, sample_at_);
+    if (habits_.samples) sample_at_ = next_multiple(now, kSamplePeriod);
+    alarm_.ring_by(std::min(due, sample_at_));
   }
 
   void touch(TorId src, bool gave_up) {
@@ -402,7 +387,6 @@ class GnmiDevice final : public GnmiTarget {
   Forwarder* forwarder_;
   const std::atomic<bool>* locked_;
   std::mutex mutex_;  // Guards all that follows.
-  std::condition_variable_any changed_;
   OcsConfig config_;
   std::multimap<Time, WaitingSet> waiting_sets_;  // Past the check of their ids.
   Time write_lock_free_at_ = kLongAgo;
@@ -418,14 +402,14 @@ class GnmiDevice final : public GnmiTarget {
   Time publish_at_ = kLongAgo;
   Time unpublished_since_ = kNever;
   Time sample_at_ = kNever;
-  Time due_ = kNever;
-  std::jthread timer_;
+  GrpcLoop::Alarm alarm_;
 };
 
 }  // namespace
 
-std::unique_ptr<GnmiTarget> make_gnmi_device(const Fabric& fabric, const DeviceOptions& options) {
-  return std::make_unique<GnmiDevice>(fabric, options);
+std::unique_ptr<GnmiTarget> make_gnmi_device(GrpcLoop& loop, const Fabric& fabric,
+                                             const DeviceOptions& options) {
+  return std::make_unique<GnmiDevice>(loop, fabric, options);
 }
 
 }  // namespace heliostat

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "drivers/gnmi/transport.h"
+#include "drivers/grpc/grpc_loop.h"
 #include "emulation/device/forwarder.h"
 #include "emulation/device/habits.h"
 #include "emulation/device/port_names.h"
@@ -21,7 +22,9 @@ struct DeviceOptions {
 };
 
 // Emulated optics behind SONiC's OCS model, in real time, with the timing of the fabric's demand-aware
-// spines. Like a device that keeps nothing over a reboot, it starts with no circuits and no master.
-std::unique_ptr<GnmiTarget> make_gnmi_device(const Fabric& fabric, const DeviceOptions& options);
+// spines. Like a device that keeps nothing over a reboot, it starts with no circuits and no master. Its
+// timers run on `loop`, so it must be destroyed on that thread, or when the loop has stopped.
+std::unique_ptr<GnmiTarget> make_gnmi_device(GrpcLoop& loop, const Fabric& fabric,
+                                             const DeviceOptions& options);
 
 }  // namespace heliostat

@@ -67,6 +67,8 @@ class EventLoop {
   // between, since a thread that spins or yields loses its core to any busy program for milliseconds.
   void hurry_until(Time end) { hurries_until_ = end; }
   void post(Callback work);
+  // It is readable while a socket has input or work is posted, so another loop can watch this one.
+  [[nodiscard]] int descriptor() const { return epoll_.get(); }
   // The page and the bell with which another process can open this loop's Doorbell.
   Result<std::pair<int, int>> doorbell();
   // Each turn looks at every polled watch, so they must be few.

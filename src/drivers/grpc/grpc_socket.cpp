@@ -1,0 +1,164 @@
+#include "drivers/grpc/grpc_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/pem.h>
+#include <sys/socket.h>
+
+#include "base/check.h"
+#include "drivers/host_names.h"
+#include "runtime/system/tcp.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::array<unsigned char, 3> kHttp2Protocol{2, 'h', '2'};
+
+Owned<BIO, BIO_free> pem_source(const std::string& pem) {
+  return Owned<BIO, BIO_free>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+}
+
+// Returns whether there was at least one, and `use` took each.
+bool use_certificates(const std::string& pem, const std::function<bool(X509*, bool first)>& use) {
+  const auto source = pem_source(pem);
+  for (bool first = true;; first = false) {
+    const Owned<X509, X509_free> certificate(PEM_read_bio_X509_AUX(source.get(), nullptr, nullptr, nullptr));
+    if (!certificate && !first) ERR_clear_error();
+    if (!certificate) return !first;
+    if (!use(certificate.get(), first)) return false;
+  }
+}
+
+bool show_identity(SSL_CTX* context, const GnmiEndpoint& endpoint) {
+  std::string no_passphrase;  // Without one, OpenSSL would ask at the terminal.
+  const Owned<EVP_PKEY, EVP_PKEY_free> key(
+      PEM_read_bio_PrivateKey(pem_source(endpoint.key).get(), nullptr, nullptr, no_passphrase.data()));
+  const auto add = [&](X509* certificate, bool first) {
+    return (first ? SSL_CTX_use_certificate(context, certificate)
+                  : SSL_CTX_add1_chain_cert(context, certificate)) == 1;
+  };
+  return key && use_certificates(endpoint.certificate, add) &&
+         SSL_CTX_use_PrivateKey(context, key.get()) == 1 && SSL_CTX_check_private_key(context) == 1;
+}
+
+bool expect_name(SSL_CTX* context, const GnmiEndpoint& endpoint) {
+  const std::string name =
+      endpoint.server_name.empty() ? split_address(endpoint.address).host : endpoint.server_name;
+  X509_VERIFY_PARAM* checks = SSL_CTX_get0_param(context);
+  return X509_VERIFY_PARAM_set1_ip_asc(checks, name.c_str()) == 1 ||
+         X509_VERIFY_PARAM_set1_host(checks, name.data(), name.size()) == 1;
+}
+
+int choose_http2(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
+                 const unsigned char* offered, unsigned offered_size, void* /*data*/) {
+  unsigned char* found = nullptr;
+  const int outcome = SSL_select_next_proto(&found, chosen_size, kHttp2Protocol.data(), kHttp2Protocol.size(),
+                                            offered, offered_size);
+  *chosen = found;
+  return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+}  // namespace
+
+Result<GrpcTls> make_grpc_tls(const GnmiEndpoint& endpoint, GrpcSide side) {
+  if (!endpoint.tls) return GrpcTls();
+  GrpcTls made(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = made.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) != 1 ||
+      SSL_CTX_set_alpn_protos(context, kHttp2Protocol.data(), kHttp2Protocol.size()) != 0 ||
+      (side == GrpcSide::kClient && !expect_name(context, endpoint)))
+    return failed("cannot set up TLS: {}", take_openssl_error());
+  SSL_CTX_set_alpn_select_cb(context, choose_http2, nullptr);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);  // HTTP/2 forbids the first.
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  if (!endpoint.key.empty() && !show_identity(context, endpoint))
+    return bad_input("cannot use the certificate and its key: {}", take_openssl_error());
+  if (side == GrpcSide::kServer && endpoint.authority.empty()) return made;
+  const auto trust = [&](X509* authority, bool /*first*/) {
+    return X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority) == 1;
+  };
+  if (!use_certificates(endpoint.authority, trust))
+    return bad_input("cannot use the authority's certificate: {}", take_openssl_error());
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  return made;
+}
+
+GrpcSocket::GrpcSocket(EventLoop& loop, Descriptor socket, GrpcSide side, SSL_CTX* tls,
+                       EventLoop::Callback on_ready)
+    : socket_(socket.get()), watch_(loop, std::move(socket), std::move(on_ready)) {
+  const int yes = 1;
+  setsockopt(socket_, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+  resend_patiently(socket_);  // A device holds its acknowledgements back for as long as any machine does.
+  if (tls == nullptr) return;
+  tls_.reset(SSL_new(tls));
+  HELIO_CHECK(tls_ != nullptr);
+  SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  if (side == GrpcSide::kServer) {
+    SSL_set_accept_state(tls_.get());
+    return;
+  }
+  if (const char* name = X509_VERIFY_PARAM_get0_host(SSL_get0_param(tls_.get()), 0))
+    SSL_set_tlsext_host_name(tls_.get(), name);
+  SSL_connect(tls_.get());  // This only writes the greeting. Reading takes the handshake on.
+}
+
+Result<> GrpcSocket::read(const std::function<Result<>(std::string_view)>& take) {
+  constexpr std::size_t kMostInTurn = 128 << 10;
+  thread_local std::vector<char> buffer(kMostInTurn);
+  const ssize_t size = recv(socket_, buffer.data(), buffer.size(), 0);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return {};
+  if (size < 0) return failed("{}", std::system_category().message(errno));
+  if (size == 0) return failed("it closed the connection");
+  const std::string_view bytes(buffer.data(), size);
+  return tls_ ? decrypt(bytes, buffer, take) : take(bytes);
+}
+
+Result<> GrpcSocket::decrypt(std::string_view sealed, std::span<char> buffer,
+                             const std::function<Result<>(std::string_view)>& take) {
+  SSL* tls = tls_.get();
+  BIO_write(SSL_get_rbio(tls), sealed.data(), static_cast<int>(sealed.size()));
+  ERR_clear_error();
+  while (BIO_ctrl_pending(SSL_get_rbio(tls)) > 0) {
+    const int size = SSL_read(tls, buffer.data(), static_cast<int>(buffer.size()));
+    if (size > 0) {
+      HELIO_TRY(take({buffer.data(), static_cast<std::size_t>(size)}));
+      continue;
+    }
+    const int error = SSL_get_error(tls, size);
+    if (error == SSL_ERROR_WANT_READ) break;
+    if (error == SSL_ERROR_ZERO_RETURN) return failed("it closed the connection");
+    const std::string reason = take_openssl_error();
+    const long verdict = SSL_get_verify_result(tls);
+    if (verdict == X509_V_OK) return failed("TLS: {}", reason);
+    return failed("TLS: its certificate is refused: {}", X509_verify_cert_error_string(verdict));
+  }
+  return {};
+}
+
+void GrpcSocket::write() {
+  if (SSL* tls = tls_.get()) {
+    if (!plain_.empty() && SSL_is_init_finished(tls) == 1) {
+      if (SSL_write(tls, plain_.data(), static_cast<int>(plain_.size())) <= 0) {
+        ERR_clear_error();
+        shutdown(socket_, SHUT_RDWR);
+      }
+      plain_.clear();
+    }
+    char* sealed = nullptr;
+    if (const long size = BIO_get_mem_data(SSL_get_wbio(tls), &sealed); size > 0) {
+      wire_.append(sealed, size);
+      BIO_reset(SSL_get_wbio(tls));
+    }
+  }
+  if (wire_.empty()) return;
+  const ssize_t sent = send(socket_, wire_.data(), wire_.size(), MSG_NOSIGNAL);
+  if (sent < 0 && errno != EAGAIN && errno != EINTR) {
+    shutdown(socket_, SHUT_RDWR);  // The peer must not see a stream with a gap in it.
+    return wire_.clear();
+  }
+  wire_.erase(0, std::max<ssize_t>(sent, 0));
+  if (!wire_.empty()) watch_.await_room();
+}
+
+}  // namespace heliostat
