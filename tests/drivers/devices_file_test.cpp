@@ -13,9 +13,12 @@ namespace {
 using testing::HasSubstr;
 
 // Spines 4 and 5 are each one device, or four with a limit of four ports.
-Result<std::map<DeviceId, DeviceSettings>> load_devices_from(const std::string& text, std::size_t ports) {
+Result<std::map<DeviceId, DeviceSettings>> load_devices_from(const std::string& text, std::size_t ports,
+                                                             bool duplex = false) {
   const std::string settings = fmt::format(
-      "tors = 8\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware = {{ spines = 2, ports = {} }}", ports);
+      "tors = 8\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware = {{ spines = 2, ports = {}, duplex = {} "
+      "}}",
+      ports, duplex);
   const Fabric fabric = parse_fabric(settings, "fabric", {}).value();
   const std::string path = fmt::format("{}devices-{}.toml", testing::TempDir(), getpid());
   std::ofstream(path) << "version = 1\n" << text;
@@ -51,6 +54,26 @@ TEST(DevicesFile, EachDeviceOfASpineHasItsOwnPortsAndMayRenameThem) {
   EXPECT_EQ(
       load_devices_from(names_for_ports(6) + entry, 4).value().at(DeviceId(6)).name_of({TorId(3), true}),
       "out4");
+}
+
+// Bug 4015.
+TEST(DevicesFile, PortsAreTwoWayInEveryEntryOrNoneAndOnlyOnDuplexSpinesOfOneDevice) {
+  const auto outcome = [](const char* key, int two_way_ports, std::size_t ports, bool duplex) {
+    std::string list;
+    for (int port = 0; port < 8; ++port)
+      list += fmt::format("{{ {0} = {1}, a = '{1}', b = '{1}{2}' }},", key, port,
+                          port < two_way_ports ? "" : "B");
+    const auto devices = load_devices_from(
+        fmt::format("cabling = [{}]\ndevice = [{{ device = 0, address = 'localhost:1' }}]", list), ports,
+        duplex);
+    if (!devices) return devices.error().message;
+    return std::string(devices->at(DeviceId(0)).two_way ? "two-way" : "one-way");
+  };
+  EXPECT_EQ(outcome("tor", 8, 0, true), "two-way");
+  EXPECT_EQ(outcome("tor", 0, 0, true), "one-way");
+  EXPECT_THAT(outcome("tor", 7, 0, true), HasSubstr("in every entry"));
+  EXPECT_THAT(outcome("tor", 8, 0, false), HasSubstr("duplex = true"));
+  EXPECT_THAT(outcome("port", 8, 6, true), HasSubstr("spines of one device"));
 }
 
 TEST(DevicesFile, WhatDoesNotFitTheCablingIsRefused) {

@@ -12,7 +12,8 @@ from pathlib import Path
 import grpc
 import pytest
 from gnmi_support import AGENT, CIRCUITS, SPINE, Relay, attach, light, make_certificates, restart_agent, write_devices
-from live_support import wait_until
+from live_support import wait_until, write_inputs
+from operator_support import Rig
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 from tests.history.recorder.messages import generate  # noqa: E402
@@ -305,3 +306,54 @@ def test_a_stock_server_that_loses_power_loses_its_circuits_and_gets_them_back(r
         wait_until(lambda: rebooted.links == {"1": 102, "3": 104})
         wait_until(lambda: rig.circuits("lit") == CIRCUITS)
         assert rig.metric(AGENT, "switch_repeated_moves_total") >= len(CIRCUITS)
+
+
+class TwoWayServer(Server):
+    """Each cross-connect joins two ports both ways, and a port can be in only one."""
+
+    def state_of(self, port):
+        peer = self.links.get(port) or next((int(near) for near, far in self.links.items() if str(far) == port), 0)
+        return self.row(port, LIT if peer else DARK, peer)
+
+    def set(self, request, context):
+        with self.lock:
+            gone = [self.port_in(each) for each in request.delete]
+            links = {port: peer for port, peer in self.links.items() if port not in gone}
+            for each in request.update:
+                links[self.port_in(each.path)] = json.loads(each.val.json_val)["config"]["out"]
+            if len({*map(int, links), *links.values()}) < 2 * len(links):
+                context.abort(grpc.StatusCode.INVALID_ARGUMENT, "a port is in use")
+            changed = {str(port) for link in links.items() ^ self.links.items() for port in link}
+            self.links = links
+            for stream in self.streams:
+                for port in changed:
+                    stream.put(self.state_of(port))
+        return self.gnmi.SetResponse()
+
+
+def test_two_way_ports_get_one_cross_connect_for_each_link(heliostat, binary, tmp_path):
+    """Bug 4015."""
+    write_inputs(tmp_path, 1)
+    fabric = tmp_path / "f.toml"
+    fabric.write_text(fabric.read_text().replace("[demand_aware]", "[demand_aware]\nduplex = true"))
+    cables = ", ".join(f'{{ tor = {n - 1}, a = "{n}", b = "{n}" }}' for n in PORTS)
+    heliostat("up", "--fabric", "f.toml", "--no-restart")
+    try:
+        with closing(Rig(heliostat, binary, tmp_path / "heliostat-cluster")) as rig, TwoWayServer(tmp_path) as server:
+            attach(rig, server, f"cabling = [{cables}]\n" + MODEL.partition("\n")[2])
+            rig.healthy()
+            rig.heliostat("schedule", "pause")
+            rig.heliostat("schedule", "pin", SPINE, 1, 0)
+            rig.heliostat("schedule", "pin", SPINE, 2, 3)
+            assert server.links == {"1": 2, "3": 4}
+            restart_agent(rig)
+            wait_until(lambda: rig.metric(AGENT, "switch_lit_circuits") == 4)
+            assert rig.metric(AGENT, "switch_moves_total") == 0
+            for pair in [(1, 0), (2, 3)]:
+                rig.heliostat("schedule", "unpin", SPINE, *pair)
+            rig.heliostat("schedule", "pin", SPINE, 3, 1)
+            assert server.links == {"2": 4}
+            assert rig.circuits("lit") == {(SPINE, 1, 3), (SPINE, 3, 1)}
+            assert rig.metric(AGENT, "switch_repeated_moves_total") == 0
+    finally:
+        heliostat("down")

@@ -101,8 +101,13 @@ void rename_ports(const TomlValue& list, DeviceSettings& device) {
     for (const auto& [side, name] : {std::pair{"a", &cable.a}, {"b", &cable.b}}) {
       entry[side].required().read(*name);
       if (!is_plain_name(*name)) entry[side].reject("a port's name is made of letters, digits and _-./:");
+      if (name == &cable.b && cable.a == cable.b) break;
       if (!used.insert(*name).second) entry[side].reject(fmt::format("port {} is listed twice", *name));
     }
+    if (listed.size() == 1) device.two_way = cable.a == cable.b;
+    if (device.two_way != (cable.a == cable.b))
+      entry["b"].reject(
+          "a and b must be the same port in every entry, if ports are two-way, or else in none");
   }
   for (std::size_t number = first; Cable & cable : device.cabling) {
     const auto found = listed.find(number++);
@@ -111,6 +116,14 @@ void rename_ports(const TomlValue& list, DeviceSettings& device) {
     if (!cable.a.empty()) cable.a = found->second.a;
     if (!cable.b.empty()) cable.b = found->second.b;
   }
+}
+
+// The two directions of a link that crosses several devices take fibres of their own, so they do not meet in
+// one cross-connect.
+void check_two_way(const TomlValue& list, const Fabric& fabric, const Cabling& cabling) {
+  if (!cabling.plain()) return list.reject("two-way ports, with a the same as b, need spines of one device");
+  if (!fabric.demand_aware.duplex)
+    list.reject("two-way ports, with a the same as b, need demand_aware.duplex = true in the fabric file");
 }
 
 // By `device`, or by `spine` if that has only one. Empty after an error.
@@ -220,6 +233,10 @@ Result<std::map<DeviceId, DeviceSettings>> load_devices(const fs::path& path, co
     }
     rename_ports(root["cabling"], device);
     rename_ports(entry["cabling"], device);
+    if (device.two_way) {
+      check_two_way((entry["cabling"].present() ? entry : root)["cabling"], fabric, cabling);
+      device.model.block_path.clear();  // Blocking one direction would darken the other too.
+    }
     addresses.push_back(split_address(device.address));
     if (id && !devices.emplace(*id, std::move(device)).second) {
       const char* key = entry["device"].present() ? "device" : "spine";

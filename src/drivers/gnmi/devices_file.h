@@ -43,6 +43,7 @@ struct DeviceSettings {
   std::filesystem::path password_file;
   Duration timeout = 5s;
   Cables cabling;
+  bool two_way = false;  // Each ToR has one port, and one cross-connect joins two of them both ways.
   OcsModel model;
   PortNumbering numbering;
 

@@ -57,7 +57,8 @@ class GnmiDriver final : public SwitchDriver {
                   .queueing = fabric.demand_aware.overlapping_moves ? 0s : longest_move(fabric),
                   .shortest_move = fabric.demand_aware.reconfiguration,
                   .numbering = device_.numbering,
-                  .outputs_show_light = device_.model.is_sonic()},
+                  .outputs_show_light = device_.model.is_sonic() || device_.two_way,
+                  .two_way = device_.two_way},
         connect_(std::move(connect)),
         wake_(std::move(wake)),
         stops_(std::move(stops)),
@@ -80,6 +81,7 @@ class GnmiDriver final : public SwitchDriver {
     if (std::exchange(authority_, authority) == Authority()) keeper_wakes_.notify_one();
     if (session_) session_->apply(batch);
     send_what_is_due(lock);
+    if (device_.two_way && session_ && session_->has_news()) wake_();
   }
 
   Time poll(Time now, DeviceNews& news) override {

@@ -119,7 +119,8 @@ struct NameHash : std::hash<std::string_view> {
 
 class Codec final : public OcsCodec {
  public:
-  explicit Codec(const DeviceSettings& device) : model_(device.model), cabling_(device.cabling) {
+  explicit Codec(const DeviceSettings& device)
+      : model_(device.model), cabling_(device.cabling), two_way_(device.two_way) {
     for (const TorId tor : cabling_.ids()) {
       by_name_[cabling_[tor].a] = {tor, false};
       by_name_[cabling_[tor].b] = {tor, true};
@@ -152,7 +153,7 @@ class Codec final : public OcsCodec {
           changes.peers.emplace_back(port.tor, peer_named(peer));
         }
       });
-      if (const auto fed = cabled ? std::nullopt : port_named(peer); fed && fed->receives)
+      if (const auto fed = cabled ? std::nullopt : port_named(peer); fed && fed->receives && !two_way_)
         changes.feeders.emplace_back(fed->tor, connection_path_.fill(name, peer));
     };
     const LeafFinder::Found take_status = [&](std::string_view name, std::string_view status) {
@@ -235,14 +236,20 @@ class Codec final : public OcsCodec {
     set.updates.reserve(changes.block.size() + changes.connect.size());
     set.deletes.insert(set.deletes.end(), changes.evict.begin(), changes.evict.end());
     for (const auto& [src, peer] : changes.disconnect) {
+      const auto [from, to] = in_order(src, peer.tor);
       set.deletes.push_back(
-          connection_path_.fill(cabling_[src].a, peer.tor == kNoTor ? peer.uncabled : cabling_[peer.tor].b));
+          connection_path_.fill(cabling_[from].a, to == kNoTor ? peer.uncabled : cabling_[to].b));
+    }
+    if (two_way_) {
+      std::ranges::sort(set.deletes);
+      set.deletes.erase(std::ranges::unique(set.deletes).begin(), set.deletes.end());
     }
     for (const auto& [src, blocked] : changes.block)
       set.updates.push_back({block_path_.fill(cabling_[src].a), blocked ? block_value_ : unblock_value_});
     for (const TorId dst : changes.open_outputs)
       set.updates.push_back({block_path_.fill(cabling_[dst].b), unblock_value_});
     for (const auto& [src, dst] : changes.connect) {
+      if (in_order(src, dst).first != src) continue;
       set.updates.push_back({connection_path_.fill(cabling_[src].a, cabling_[dst].b),
                              connection_value_.fill(cabling_[src].a, cabling_[dst].b)});
     }
@@ -263,17 +270,24 @@ class Codec final : public OcsCodec {
 
   [[nodiscard]] GnmiSet write_nothing() const override {
     const Cable first = first_names();
-    return write({.evict = {connection_path_.fill(first.b, first.a)}});
+    // No cross-connect begins at an output, or joins a port to itself. But any two-way port may name one.
+    const bool may_exist = two_way_ && !model_.connection_id.contains("{b}");
+    return write({.evict = {connection_path_.fill(may_exist ? "heliostat-nothing" : first.b, first.a)}});
   }
 
  private:
+  // Both directions between two-way ports are one cross-connect, which we make from the lower ToR's port.
+  [[nodiscard]] std::pair<TorId, TorId> in_order(TorId src, TorId dst) const {
+    return two_way_ && dst != kNoTor && dst < src ? std::pair(dst, src) : std::pair(src, dst);
+  }
+  // A two-way port is found as an output.
   [[nodiscard]] std::optional<SwitchPort> port_named(std::string_view name) const {
     const auto found = by_name_.find(name);
     return found == by_name_.end() ? std::nullopt : std::optional(found->second);
   }
   [[nodiscard]] TorId input_named(std::string_view name) const {
     const std::optional<SwitchPort> port = port_named(name);
-    return port && !port->receives ? port->tor : kNoTor;
+    return port && (two_way_ || !port->receives) ? port->tor : kNoTor;
   }
   [[nodiscard]] Cable first_names() const {
     Cable first;
@@ -288,6 +302,7 @@ class Codec final : public OcsCodec {
     if (!name.empty()) {
       const std::optional<SwitchPort> port = port_named(name);
       if (port) each(*port);
+      if (port && two_way_) each(SwitchPort{port->tor, false});
       return port.has_value();
     }
     for (const TorId tor : cabling_.ids()) {
@@ -310,12 +325,25 @@ class Codec final : public OcsCodec {
 
   void add_connection(std::string_view id, std::string_view a, std::string_view b,
                       DeviceConfig& config) const {
+    if (two_way_) return add_link(id, a, b, config);
     const Peer peer = peer_named(b);
     if (const std::optional<SwitchPort> src = port_named(a); src && !src->receives) {
       config[src->tor].peer = peer;
       if (id != connection_id_.fill(a, b)) config[src->tor].path = path_of(id, a, b);
     } else if (peer.tor != kNoTor) {
       config[peer.tor].fed_by = path_of(id, a, b);
+    }
+  }
+
+  void add_link(std::string_view id, std::string_view a, std::string_view b, DeviceConfig& config) const {
+    const TorId first = input_named(a);
+    const TorId second = input_named(b);
+    const bool as_ours =
+        id == connection_id_.fill(a, b) && first != kNoTor && in_order(first, second).first == first;
+    for (const auto& [tor, other] : {std::pair{first, b}, {second, a}}) {
+      if (tor == kNoTor) continue;
+      config[tor].peer = peer_named(other);
+      if (!as_ours) config[tor].path = path_of(id, a, b);
     }
   }
 
@@ -335,6 +363,7 @@ class Codec final : public OcsCodec {
 
   const OcsModel& model_;
   const Cables& cabling_;
+  const bool two_way_;
   boost::unordered_flat_map<std::string, SwitchPort, NameHash, std::equal_to<>> by_name_;
   const LeafFinder peers_{model_.peer_path, "{port}"};
   const LeafFinder statuses_{model_.status_path, "{port}"};

@@ -1,6 +1,7 @@
 #include "drivers/gnmi/ocs_session.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace heliostat {
@@ -126,7 +127,10 @@ void OcsSession::observe(Time now, TorId src) {
   const bool tuned = input_tuned && output_lit(src);
   // Someone may have blocked the output, which the move that follows would have to undo.
   if (port.progress == Progress::kTuned && input_tuned && !tuned) check_port(now, src, false);
-  if (port.progress == Progress::kAwaited && tuned) report(src, Progress::kTuned);
+  // The other direction of a two-way link may be in use, so one that is lit already is not made again.
+  const bool stays = settings_.two_way && port.progress == Progress::kQueued && !port.doubted &&
+                     port.wanted.dst == port.config.peer.tor;
+  if ((port.progress == Progress::kAwaited || stays) && tuned) report(src, Progress::kTuned);
   if (port.progress == Progress::kTuned ? !tuned
                                         : port.progress == Progress::kAwaited && port.light == Light::kOff)
     report(src, Progress::kIdle);
@@ -192,6 +196,7 @@ void OcsSession::apply(std::span<const PortSetting> batch) {
     ports_[setting.src].reportable = false;
     ports_[setting.src].just_read = false;
     queue(setting.src);
+    if (settings_.two_way) to_observe_.add(setting.src);
   }
 }
 
@@ -204,6 +209,7 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
       if (ports_[src].unanswered()) note_sent(now, src);
     }
   }
+  to_observe_.drain([&](TorId src) { observe(now, src); });
   if (std::exchange(failures_changed_, false)) {
     news.failed.emplace();
     for (const TorId tor : state_.ids()) {
@@ -288,11 +294,20 @@ void OcsSession::set_done(Time now) {
 void OcsSession::choose_senders(Time now) {
   before_set_.clear();
   std::vector<TorId> later;
+  std::set<TorId> mates;
   bool full = false;
   to_send_.drain([&](TorId src) {
+    if (settings_.two_way && (ports_[src].progress != Progress::kQueued || mates.contains(src))) return;
     if (full || (ports_[src].alone && !before_set_.empty())) return later.push_back(src);
-    if (!admit(now, src)) return held_.add(src);
+    const std::optional<TorId> mate = mate_of(src);
+    if (!mate || !admit(now, src, *mate)) return held_.add(src);
     before_set_.emplace_back(src, ports_[src]);
+    if (*mate != kNoTor) {
+      mates.insert({src, *mate});
+      ports_[*mate].progress = Progress::kQueued;
+      clearing_.add(*mate);
+      before_set_.emplace_back(*mate, ports_[*mate]);
+    }
     full = ports_[src].alone || before_set_.size() >= most_in_set_;
   });
   for (const TorId src : later) to_send_.add(src);
@@ -312,7 +327,31 @@ ConfigChanges OcsSession::next_set(Time now) {
   return changes;
 }
 
-bool OcsSession::admit(Time now, TorId src) {
+// A direction that has been reported lit may carry traffic until it is given another setting.
+std::optional<TorId> OcsSession::mate_of(TorId src) const {
+  const Port& port = ports_[src];
+  if (!settings_.two_way) return kNoTor;
+  if (port.config.peer.none()) {
+    const TorId dst = port.wanted.dst;
+    return dst == kNoTor || (may_join(src, dst) && may_join(dst, src)) ? std::optional(dst) : std::nullopt;
+  }
+  const TorId peer = port.config.peer.tor;
+  if (peer == kNoTor || peer == src || ports_[peer].config.peer.tor != src) return kNoTor;
+  const bool may_part =
+      port.may_change() && ports_[peer].may_change() && ports_[peer].progress != Progress::kTuned;
+  return may_part ? std::optional(peer) : std::nullopt;
+}
+
+bool OcsSession::may_join(TorId src, TorId dst) const {
+  const Port& port = ports_[src];
+  return port.progress == Progress::kQueued && port.wanted.dst == dst && port.config.peer.none() &&
+         port.shown && !clearing(port) && sender_to_[dst] == kNoTor &&
+         outputs_[dst].refused_until == kLongAgo;
+}
+
+// The reading that makes one port's name for a cross-connect current does the same for its mate.
+bool OcsSession::admit(Time now, TorId src, TorId mate) {
+  if (mate != kNoTor && (ports_[mate].awaits_reading || ports_[mate].refused_until != kLongAgo)) return false;
   Port& port = ports_[src];
   const bool just_read = std::exchange(port.just_read, false);
   if (port.awaits_reading || port.refused_until != kLongAgo) return false;
@@ -367,7 +406,8 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
                          : dst != kNoTor && port.config.peer.tor == dst && port.config.blocked == !blocked &&
                                blocked == port.wanted.blocked && (port.may_change() || !blocked);
   const bool rests = port.doubted || heard_at_ < port.rests_until;
-  if (!ready || rests || (blocked && !settings_.can_block)) return held_.add(src);
+  const bool has_just_parted = settings_.two_way && left != kAllTors;  // Its next mate is not in this Set.
+  if (!ready || rests || has_just_parted || (blocked && !settings_.can_block)) return held_.add(src);
 
   if (std::exchange(port.config.blocked, blocked) != blocked && settings_.can_block)
     changes.block.emplace_back(src, blocked);

@@ -24,6 +24,8 @@ struct SessionSettings {
   // An output says that it is tuned when light leaves by it, as in SONiC's model. If not, the session takes
   // that to hold from when any output says so.
   bool outputs_show_light = false;
+  // A cross-connect joins two ports both ways. They cannot be blocked then.
+  bool two_way = false;
 };
 
 // How long a device usually takes. After the first, one long wait teaches it little.
@@ -53,6 +55,9 @@ struct DevicePace {
 // A Set that fails may have done all of its work, or some, or none, and may even do it later. Only its own
 // ports are in doubt. They wait until it can land no more, and a reading of the configuration then decides.
 // Meanwhile the session follows them as if the Set were still under way. spec/device.pml checks these rules.
+//
+// Two-way ports follow the same rules, each for its own direction, and one more: a cross-connect is made or
+// deleted only when the rules allow that at both of its ends, and both are then in one Set.
 class OcsSession {
  public:
   // Starts from what the device holds and shows. Sets may double in size from `first_set` ports.
@@ -78,7 +83,7 @@ class OcsSession {
   void apply(std::span<const PortSetting> batch);
   Time poll(Time now, DeviceNews& news);
   [[nodiscard]] bool has_news() const {
-    return failures_changed_ || cleared_ || !to_report_.empty() || said_silent_;
+    return failures_changed_ || cleared_ || !to_report_.empty() || !to_observe_.empty() || said_silent_;
   }
 
   // No later than this, for a Set that is due or an answer that is late.
@@ -181,7 +186,15 @@ class OcsSession {
   // Moves the ports of the next Set from `to_send_` to `before_set_`.
   void choose_senders(Time now);
   // Whether the port may be in the Set in the making. It may have to await a reading instead.
-  bool admit(Time now, TorId src);
+  bool admit(Time now, TorId src, TorId mate);
+  // The port that must change in the same Set, or kNoTor if there is none. Empty if the two cannot change
+  // yet.
+  [[nodiscard]] std::optional<TorId> mate_of(TorId src) const;
+  [[nodiscard]] bool may_join(TorId src, TorId dst) const;
+  // Whether a failure of that Set can be blamed on a single cross-connect.
+  [[nodiscard]] bool is_one_change(const PortsBefore& set) const {
+    return set.size() == 1 || (settings_.two_way && set.size() == 2);
+  }
   // The two halves of a Set.
   void clear_port(Time now, TorId src, ConfigChanges& changes);
   void set_port(Time now, TorId src, ConfigChanges& changes);

@@ -18,7 +18,7 @@ bool agrees(const PortConfig& found, const PortConfig& expected) {
 
 std::optional<TorId> OcsSession::set_failed(Time now, Time lands_by, bool blames) {
   FailedSet& set = failed_sets_.emplace_back(std::exchange(before_set_, {}), now, lands_by, blames);
-  if (blames && set.before.size() == 1) {
+  if (blames && is_one_change(set.before)) {
     const auto& [src, before] = set.before.front();
     const TorId dst = ports_[src].config.peer.tor;
     const bool connects = dst != kNoTor && dst != before.config.peer.tor;
@@ -33,7 +33,7 @@ std::optional<TorId> OcsSession::set_failed(Time now, Time lands_by, bool blames
       sender_to_[old] = src;
   }
   reading_due_ = kLongAgo;
-  return set.before.size() == 1 ? std::optional(set.before.front().first) : std::nullopt;
+  return is_one_change(set.before) ? std::optional(set.before.front().first) : std::nullopt;
 }
 
 Result<> OcsSession::take_config(Time now, const ConfigReading& reading) {
@@ -92,7 +92,7 @@ bool OcsSession::judge(Time now, const FailedSet& set, const ConfigReading& read
   const auto landed = [&](const auto& entry) {
     return has_landed(entry.first, entry.second, reading.ports[entry.first]);
   };
-  const bool one_port = set.before.size() == 1;
+  const bool one_port = is_one_change(set.before);
   // A Set that has landed whole cannot land again.
   if (reading.as_of < set.lands_by && !std::ranges::all_of(set.before, landed)) {
     if (one_port && set.blames) refuse(now, set.culprit);
