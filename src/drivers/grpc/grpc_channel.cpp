@@ -1,5 +1,6 @@
 #include "drivers/grpc/grpc_channel.h"
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 
 #include "drivers/host_names.h"
