@@ -66,7 +66,7 @@ def sanitized(name: str, sanitizers: str, folders: dict[str, str]) -> Iterator[J
     build = Job(f"build {name}",
                 f"{ROOMY_COMPILER} cmake -S . -B {tree} -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON "
                 f"-DHELIOSTAT_TESTS=ON -DHELIOSTAT_SANITIZE={sanitizers} && "
-                f'{YIELDING} ninja -C {tree} -j "$JOBS" -k 0 heliostat heliostat_grpc {targets}',
+                f'{YIELDING} ninja -C {tree} -j "$JOBS" -k 0 heliostat {targets}',
                 HALF, makes=Path(tree, "heliostat"))
     for folder, options in folders.items():
         yield unit_job(name, build, folder, tree, options)
