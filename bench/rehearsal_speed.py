@@ -19,9 +19,14 @@ from pathlib import Path
 
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 TORS = {"drift": 4096, "drift-minute": 4096, "drift-ten-minutes": 4096, "records-hour": 4096, "records-day": 4096,
-        "flows": 1024, "coflows": 150, "capacity": 150}
+        "packet-hour": 4096, "packet-capacity": 256, "flows": 1024, "coflows": 150, "capacity": 150}
 DRIFT_SECONDS = {"drift": 6, "drift-minute": 60, "drift-ten-minutes": 600}
-RECORD_HOURS = {"records-hour": 1, "records-day": 24}
+RECORD_HOURS = {"records-hour": 1, "records-day": 24, "packet-hour": 1, "packet-capacity": 24}
+PACKET_FABRIC = """static.spines = 0
+rotor.spines = 0
+demand_aware = {spines = 8, duplex = true, reconfiguration_us = 25000}
+packet = {gbps = 3200, oversubscription = 3}
+"""
 
 
 def random_rows(count: int, span_us: int, tors: int, sizes: tuple[float, float], duration_us: int) -> Iterator[str]:
@@ -46,7 +51,7 @@ def make_trace(options: argparse.Namespace, case: str) -> Path:
         # A record has 1 to 200 Gb/s for 30 s, and a flow 100 kB to 100 MB. A day's records have up to 100 Gb/s, as a
         # trace holds at most 2^62 bytes.
         sizes = (3.75e9, 7.5e11 if hours == 1 else 3.75e11)
-        rows = (random_rows(hours * 2_000_000, hours * 3600 * 10**6, TORS[case], sizes, 30_000_000)
+        rows = (random_rows(hours * 2_000_000 * TORS[case] // 4096, hours * 3600 * 10**6, TORS[case], sizes, 30_000_000)
                 if hours else random_rows(100_000, 10**6, TORS[case], (1e5, 1e8), 0))
         with open(trace, "w") as file:
             file.write(HEADER)
@@ -58,6 +63,11 @@ def make_trace(options: argparse.Namespace, case: str) -> Path:
 
 def measure(options: argparse.Namespace, case: str) -> str:
     command = ["capacity", "--sweep", "split=0,16"] if case == "capacity" else ["rehearse"]
+    if case == "packet-capacity":
+        command = ["capacity", "--policy", "adaptive"]
+    if case.startswith("packet-"):
+        (options.work / "packet.toml").write_text(PACKET_FABRIC)
+        command += ["--fabric", str(options.work / "packet.toml")]
     command += f"--tors {TORS[case]} --engine {options.engine} --threads {options.threads}".split()
     trace = make_trace(options, case)
     began = time.monotonic()

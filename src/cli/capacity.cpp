@@ -44,6 +44,8 @@ class CapacityCommand final : public Command {
          false,
          {},
          {{1, 86'400'000}}},
+        {"--unbroken", &unbroken_,
+         "Rehearse a long trace whole, and not in windows side by side. It takes far longer"},
         {"--out", &out_, "Folder for capacity.json, and capacity.html with its chart"},
         {"--json", &json_, "Print the answer as JSON"}};
     rehearsal_.append_to(options, "every core",
@@ -77,7 +79,12 @@ class CapacityCommand final : public Command {
     const auto show = [](const CapacityCandidate& candidate, const Trials& trials) {
       fmt::print(stderr, "{}: {}\n", candidate.name, describe_last_trial(trials));
     };
-    const CapacitySearch search{limits, load, rehearsal_.chosen(), rehearsal_.named_engine(), show};
+    CapacitySearch search{limits, load, rehearsal_.chosen(), rehearsal_.named_engine(), show};
+    if (!unbroken_) search.cut_if_long(candidates);
+    if (const std::optional<TraceWindows>& cut = search.windows) {
+      report_.windows = {cut->busiest_first().size(), cut->length(), cut->warm_up()};
+      fmt::print(stderr, "{}\n", report_.windows->describe());
+    }
     std::vector<Trials> found = HELIO_TRY(search.run(candidates));
     for (std::size_t i = 0; i < found.size(); ++i) report_.entries[i].trials = std::move(found[i]);
     fmt::print(stderr, "The search took {:.1f} s, and {:.1f} core-seconds.\n",
@@ -195,6 +202,7 @@ class CapacityCommand final : public Command {
   std::vector<std::string> policies_;
   std::string sweep_text_;
   std::string out_;
+  bool unbroken_ = false;
   bool json_ = false;
   RehearsalFlags rehearsal_;
   SettingSweep sweep_;

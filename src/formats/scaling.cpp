@@ -15,16 +15,17 @@ std::optional<Bytes> ByteScaler::scaled(Bytes bytes) {
   return Bytes(std::llround(whole));
 }
 
+Result<Bytes> ByteScaler::bytes_of(const TraceRow& row) {
+  if (const std::optional<Bytes> bytes = scaled(row.bytes)) return *bytes;
+  return bad_input("line {} would have more than {} bytes", row.line, kMaxRowBytes.value);
+}
+
 Result<Trace> scaled(const Trace& trace, double scale, std::size_t tors) {
   ByteScaler scaler(scale);
-  const auto bytes_of = [&](const TraceRow& row) -> Result<Bytes> {
-    if (const std::optional<Bytes> bytes = scaler.scaled(row.bytes)) return *bytes;
-    return bad_input("line {} would have more than {} bytes", row.line, kMaxRowBytes.value);
-  };
   const auto produce = [&](const RowSink& sink) -> Result<> {
     const auto rows = trace.rows(TorId(0), TorId(trace.tors_named()));
     while (std::optional<TraceRow> row = rows->next()) {
-      row->bytes = HELIO_TRY(bytes_of(*row));
+      row->bytes = HELIO_TRY(scaler.bytes_of(*row));
       HELIO_TRY(sink(*row));
     }
     return {};
@@ -34,7 +35,7 @@ Result<Trace> scaled(const Trace& trace, double scale, std::size_t tors) {
   if (trace.graph() == nullptr) return result;
   JobGraph graph = *trace.graph();
   for (StepIndex step = 0; step < graph.steps().size(); ++step)
-    graph.set_bytes(step, HELIO_TRY(bytes_of(graph.steps()[step].row)));
+    graph.set_bytes(step, HELIO_TRY(scaler.bytes_of(graph.steps()[step].row)));
   if (const Result<> added = result.add_graph(std::move(graph)); !added)
     return bad_input("line {}", added.error().message);
   return result;

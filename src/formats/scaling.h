@@ -12,6 +12,8 @@ class ByteScaler {
 
   // Empty if the result is more than a row may have.
   std::optional<Bytes> scaled(Bytes bytes);
+  // The same for a row's bytes, with an error that names its line.
+  Result<Bytes> bytes_of(const TraceRow& row);
 
  private:
   double scale_;

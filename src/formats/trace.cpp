@@ -36,12 +36,12 @@ std::uint64_t hash_of_step(const JobGraph& graph, StepIndex index) {
 
 class SlabCursor final : public TraceCursor {
  public:
-  SlabCursor(std::shared_ptr<const SlabStore> store, TorId first, TorId end)
-      : store_(std::move(store)), first_(first), end_(end) {}
+  SlabCursor(std::shared_ptr<const SlabStore> store, TorId first, TorId end, std::size_t slab = 0)
+      : store_(std::move(store)), first_(first), end_(end), next_slab_(slab) {}
 
   std::optional<TraceRow> next() override {
     while (taken_ == rows_.size()) {
-      if (next_slab_ == store_->slab_count()) return std::nullopt;
+      if (next_slab_ >= store_->slab_count()) return std::nullopt;
       store_->read(next_slab_++, first_, end_, rows_);
       taken_ = 0;
     }
@@ -52,7 +52,7 @@ class SlabCursor final : public TraceCursor {
   std::shared_ptr<const SlabStore> store_;
   TorId first_;
   TorId end_;
-  std::size_t next_slab_ = 0;
+  std::size_t next_slab_;
   std::vector<TraceRow> rows_;
   std::size_t taken_ = 0;
 };
@@ -210,6 +210,12 @@ Result<Trace> Trace::collect(const std::function<Result<>(const RowSink&)>& prod
 
 std::unique_ptr<TraceCursor> Trace::rows(TorId first, TorId end) const {
   return std::make_unique<SlabCursor>(store_, first, end);
+}
+
+std::unique_ptr<TraceCursor> Trace::rows_after(std::uint64_t skipped) const {
+  auto cursor = std::make_unique<SlabCursor>(store_, TorId(0), kAllTors, skipped / SlabStore::kSlabRows);
+  for (std::uint64_t left = skipped % SlabStore::kSlabRows; left > 0; --left) cursor->next();
+  return cursor;
 }
 
 }  // namespace heliostat

@@ -48,6 +48,8 @@ class Trace {
   [[nodiscard]] const JobGraph* graph() const { return graph_.get(); }
   // The other rows, whose source lies in [first, end). The cursor may outlive the trace.
   [[nodiscard]] std::unique_ptr<TraceCursor> rows(TorId first, TorId end) const;
+  // Those of all sources, without the first `skipped`. It takes no longer to skip many rows than few.
+  [[nodiscard]] std::unique_ptr<TraceCursor> rows_after(std::uint64_t skipped) const;
   [[nodiscard]] std::uint64_t row_count() const { return totals_.rows; }
   [[nodiscard]] Bytes bytes() const { return totals_.bytes; }
   // Of rows whose source is their destination. They never enter the fabric, and are in no other figure.

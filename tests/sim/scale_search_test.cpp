@@ -46,6 +46,14 @@ TEST(ScaleSearch, FindsAKneeOfAnySizeAndSharpness) {
   }
 }
 
+TEST(ScaleSearch, TriesAFewLighterLoadsOfALongTraceWhereNoTrialHasBeen) {
+  Trials trials{.all = {dropping(100, 0), dropping(101, 1)}};
+  EXPECT_EQ(few_lighter_scales(trials, kWideRange), (std::vector<double>{91, 82, 64}));
+  trials.all.push_back(dropping(80, 0));
+  EXPECT_EQ(few_lighter_scales(trials, kWideRange), (std::vector<double>{91, 64}));
+  EXPECT_TRUE(few_lighter_scales({.all = {dropping(1, 1)}}, kWideRange).empty());
+}
+
 // Expected to fail: what is left of bug 2812.
 TEST(ScaleSearch, FindsALighterLoadThatDropsHoweverNarrowItsBand) {
   const auto rehearse = [](double scale) {

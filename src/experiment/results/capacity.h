@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "experiment/results/bottleneck.h"
 #include "experiment/results/engine.h"
 #include "experiment/results/summary.h"
 
@@ -15,7 +16,8 @@ struct CapacityLimits {
   std::optional<double> most_completion_ms;  // Of any flow with no duration, and of any job if rows wait.
 };
 
-// One rehearsal of a multiple of the trace.
+// One rehearsal of a multiple of the trace. If that is cut into windows, the summary and the bottleneck are
+// of the window that dropped most, or else of the busiest.
 struct Trial {
   enum class Verdict : std::uint8_t { kCarried, kDrops, kSlowFlows };
 
@@ -24,6 +26,7 @@ struct Trial {
   double dropped_share = 0;  // If it was stopped, of the bytes accepted until then.
   Json summary;              // Null if it was stopped once the verdict was certain.
   Engine engine = Engine::kFull;
+  std::optional<Bottleneck> bottleneck;  // Unless it dropped nothing, or was stopped.
 
   [[nodiscard]] bool carried() const { return verdict == Verdict::kCarried; }
   // Empty if there were no flows, or some had not finished.
@@ -52,6 +55,11 @@ struct Trials {
       if (!trial.carried() && (found == nullptr || trial.scale < found->scale)) found = &trial;
     }
     return found;
+  }
+  [[nodiscard]] const Bottleneck* bottleneck() const {
+    const Trial* limit = smallest_not_carried();
+    const bool known = limit != nullptr && limit->verdict == Trial::Verdict::kDrops && limit->bottleneck;
+    return known ? &*limit->bottleneck : nullptr;
   }
   // Of those that are lighter than all that were not carried.
   [[nodiscard]] const Trial* largest_carried() const { return heaviest_below(smallest_not_carried()); }

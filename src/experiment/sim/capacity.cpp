@@ -7,14 +7,20 @@
 #include "base/thread_pool.h"
 #include "experiment/fast/engine.h"
 #include "experiment/sim/thread_count.h"
+#include "experiment/sim/windowed_trial.h"
 #include "formats/jobs/job_graph.h"
 #include "formats/scaling.h"
 
 namespace heliostat {
 namespace {
 
-// Longer than bytes that have left their ToR can take to be counted as delivered.
-constexpr double kCountingSlackMs = 2000;
+// journal/capacity-in-windows.md compares these with other lengths.
+constexpr Duration kShortestWindow = 10min;
+constexpr Duration kWindowWarmUp = 5min;
+constexpr std::int64_t kMostTraceWindows = 512;
+// A flow can outlast its window. With few enough bytes, such flows move the answer by less than its
+// precision.
+constexpr double kMostFlowShareInWindows = 0.01;
 
 double fraction(Bytes part, Bytes whole) {
   return static_cast<double>(part.value) / static_cast<double>(std::max<std::int64_t>(whole.value, 1));
@@ -32,12 +38,15 @@ Result<Experiment> at_scale(Experiment experiment, double scale) {
 double latest_end_ms(const CapacitySearch& search, const Trace& trace) {
   const std::optional<double> each_ms = search.limits.most_completion_ms;
   if (trace.graph() != nullptr && !each_ms) return std::numeric_limits<double>::infinity();
-  return in_ms(trace.length()) + (each_ms.value_or(0) * search.load.most_in_a_row) + kCountingSlackMs;
+  return in_ms(trace.length()) + (each_ms.value_or(0) * search.load.most_in_a_row) + in_ms(kCountingSlack);
 }
 
+// With `to_the_end`, drops do not stop it.
 Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& candidate, double scale,
-                        Engine engine, std::size_t threads) {
-  const Experiment experiment = HELIO_TRY(at_scale(candidate.experiment, scale));
+                        Engine engine, std::size_t threads, bool to_the_end = false) {
+  if (search.windows) return try_in_windows(search, candidate, scale, threads, to_the_end);
+  Experiment experiment = HELIO_TRY(at_scale(candidate.experiment, scale));
+  experiment.returns_charts = true;
   const CapacityLimits& limits = search.limits;
   const Bytes offered = experiment.trace.bytes();
   const double overdue_ms = latest_end_ms(search, experiment.trace);
@@ -59,14 +68,15 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
     } else if (flows_overdue && limits.most_completion_ms) {
       trial.verdict = Trial::Verdict::kSlowFlows;
     }
-    return !trial.carried() || flows_overdue;
+    return (!trial.carried() && !to_the_end) || flows_overdue;
   };
   Result<Json> summary = rehearse(experiment, options);
   // Only playing a trace shows that its rates are beyond the fast engine.
   if (!summary && engine == Engine::kFast && !search.engine && experiment.trace.graph() == nullptr)
-    return try_scale(search, candidate, scale, Engine::kFull, threads);
+    return try_scale(search, candidate, scale, Engine::kFull, threads, to_the_end);
   trial.summary = HELIO_TRY(std::move(summary));
   if (trial.summary.is_null()) return trial;
+  trial.bottleneck = take_bottleneck(trial.summary);
 
   if (const Result<> kept = check_promises(trial.summary); !kept)
     return failed("{}: {}", options.name, kept.error().message);
@@ -109,6 +119,7 @@ class CandidateSearch {
       tried_ahead_.clear();
     }
     HELIO_TRY(confirm_edge());
+    HELIO_TRY(find_bottleneck());
     return std::move(trials_);
   }
 
@@ -117,6 +128,9 @@ class CandidateSearch {
     const Fabric& fabric = candidate_.experiment.fabric;
     return fabric.planner.policy != Policy::kNone && fabric.demand_aware.spines > 0;
   }
+
+  // The full engine takes too much memory for that, and one trial's windows use the cores themselves.
+  [[nodiscard]] bool runs_side_by_side() const { return engine_ == Engine::kFast && !search_.windows; }
 
   Result<> find_edge() {
     while (const std::optional<double> scale = next_scale(trials_, search_.limits, search_.load.scales)) {
@@ -132,7 +146,7 @@ class CandidateSearch {
   void try_ahead(double scale) {
     const bool is_near = is_ragged() && closes_in(trials_, scale);
     // A trial gains a little from a second core, but less than a round of trials that is saved.
-    const std::size_t most = engine_ == Engine::kFast ? threads_() / (is_near ? 1 : 2) : 1;
+    const std::size_t most = runs_side_by_side() ? threads_() / (is_near ? 1 : 2) : 1;
     std::vector<double> likely = likely_next_scales(trials_, scale, search_.limits, search_.load.scales);
     if (is_near) {
       const std::vector<double> below = untried_scales_below(scale, trials_, search_.load.scales);
@@ -149,6 +163,8 @@ class CandidateSearch {
   // A policy may light fewer circuits for lighter pairs, and so drop more. That cannot matter at loads which
   // the fabric carries with no circuits at all. Trials that fail are cheap, as they are stopped early.
   Result<> try_lighter_loads() {
+    if (is_long(candidate_.experiment.trace))
+      return try_loads(few_lighter_scales(trials_, search_.load.scales));
     CapacityCandidate unplanned = candidate_;
     unplanned.experiment.fabric.planner.policy = Policy::kNone;
     std::vector<double> scales;
@@ -207,11 +223,21 @@ class CandidateSearch {
     return scale;
   }
 
-  // The full engine takes too much memory for many rehearsals to run side by side. A few trials too many
-  // share the cores, which is quicker than a round of their own.
+  // A trial that was stopped has not told where it dropped, so the one that sets the limit is played again.
+  Result<> find_bottleneck() {
+    const Trial* limit = trials_.smallest_not_carried();
+    if (limit == nullptr || limit->verdict != Trial::Verdict::kDrops || !limit->summary.is_null() ||
+        threads_() == 0)
+      return {};
+    trials_.all[limit - trials_.all.data()].bottleneck =
+        HELIO_TRY(try_scale(search_, candidate_, limit->scale, limit->engine, threads_(), true)).bottleneck;
+    return {};
+  }
+
+  // A few trials too many share the cores, which is quicker than a round of their own.
   Result<> try_loads(const std::vector<double>& scales) {
     const std::size_t cores = std::max<std::size_t>(threads_(), 1);
-    const std::size_t at_once = engine_ == Engine::kFast ? cores : 1;
+    const std::size_t at_once = runs_side_by_side() ? cores : 1;
     for (std::span left = scales; !left.empty() && threads_() > 0; left = left.subspan(1)) {
       if (!tried_ahead_.contains(left.front())) {
         std::vector<double> batch;
@@ -271,8 +297,32 @@ TraceLoad TraceLoad::of(const Trace& trace) {
     all += own.local_bytes;
     if (step.row.job == kNoJob) in_a_row += static_cast<double>(own.rows);
   }
-  const double most = std::min(fraction(kMaxRowBytes, largest), fraction(kMaxTraceBytes, all));
-  return {fraction(of_flows, trace.bytes()), {fraction(Bytes(1), trace.bytes()), most * 0.99}, in_a_row};
+  TraceLoad load{
+      fraction(of_flows, trace.bytes()), {.least = fraction(Bytes(1), trace.bytes())}, in_a_row, largest};
+  load.limit_scales(static_cast<double>(all.value));
+  return load;
+}
+
+void TraceLoad::limit_scales(double bytes_at_once) {
+  scales.most = 0.99 * std::min(fraction(kMaxRowBytes, largest_row),
+                                static_cast<double>(kMaxTraceBytes.value) / std::max(bytes_at_once, 1.0));
+}
+
+void CapacitySearch::cut_if_long(std::span<const CapacityCandidate> candidates) {
+  const auto plays_apart = [](const CapacityCandidate& candidate) {
+    const Experiment& experiment = candidate.experiment;
+    return fast::check(experiment).has_value() && experiment.notices.empty() && !experiment.from;
+  };
+  const Trace& trace = candidates.front().experiment.trace;
+  if (!is_long(trace) || trace.graph() != nullptr || engine == Engine::kFull || limits.most_completion_ms ||
+      load.flow_share > kMostFlowShareInWindows || !std::ranges::all_of(candidates, plays_apart))
+    return;
+  const Duration length = std::chrono::ceil<std::chrono::minutes>(trace.length() / kMostTraceWindows);
+  windows.emplace(trace, std::max(length, kShortestWindow), kWindowWarmUp);
+  // Far too heavy a load is dear, since nothing can stop a window during its warm-up.
+  load.scales.trials_for_stride = 3;
+  // Only one window at a time has to fit into a trace.
+  load.limit_scales(std::ranges::max(windows->busiest_first(), {}, &TraceWindows::Window::bytes).bytes);
 }
 
 Result<std::vector<Trials>> CapacitySearch::run(std::span<const CapacityCandidate> candidates) const {

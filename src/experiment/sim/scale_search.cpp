@@ -45,7 +45,7 @@ std::optional<double> next_scale(const Trials& trials, const CapacityLimits& lim
   const double top = high != nullptr ? high->scale : three_digits(range.most);
   if (top <= bottom * kStep) return std::nullopt;
 
-  const double stride = std::pow(2.0, trials.all.size());
+  const double stride = std::pow(2.0, 1 + ((trials.all.size() - 1) / range.trials_for_stride));
   const double blind = high == nullptr  ? bottom * stride
                        : low == nullptr ? top / stride
                                         : std::sqrt(bottom * top);
@@ -89,6 +89,19 @@ std::vector<double> lighter_scales(double answer, ScaleRange range) {
   for (int percent = 99; percent >= 12; --percent) {
     if (const double scale = answer * percent / 100; scale > range.least)
       scales.push_back(three_digits(scale));
+  }
+  return scales;
+}
+
+std::vector<double> few_lighter_scales(const Trials& trials, ScaleRange range) {
+  std::vector<double> scales;
+  // Each band is as far below the answer as it is wide.
+  for (const double below : {0.06, 0.12, 0.24}) {
+    const double top = trials.scale() * (1 - below);
+    const double bottom = trials.scale() * (1 - (2 * below));
+    const auto within = [&](const Trial& trial) { return bottom <= trial.scale && trial.scale <= top; };
+    if (bottom > range.least && std::ranges::none_of(trials.all, within))
+      scales.push_back(three_digits((bottom + top) / 2));
   }
   return scales;
 }

@@ -8,6 +8,8 @@ namespace heliostat {
 struct ScaleRange {
   double least = 0;  // Above 0.
   double most = 0;
+  // Until the answer has been passed, the step from one scale to the next doubles after so many trials.
+  std::size_t trials_for_stride = 1;
 };
 
 // The next scale to try, of three significant digits. Empty once a scale that was carried lies within 1% of
@@ -23,6 +25,9 @@ std::vector<double> likely_next_scales(const Trials& trials, double scale, const
 
 // The loads below an answer that have to be tried too, heaviest first: 1% of it apart, down to an eighth.
 std::vector<double> lighter_scales(double answer, ScaleRange range);
+// In their place for a long trace, whose trials are dear, and whose own quiet times have lighter loads
+// anyway: at most three, where no trial has been near.
+std::vector<double> few_lighter_scales(const Trials& trials, ScaleRange range);
 
 inline constexpr int kLightestPercentNearAnswer = 90;
 // The loads near an answer that have yet to be tried, 1% apart and heaviest first. They are the same for all

@@ -48,6 +48,50 @@ std::string criterion(const CapacityReport& report) {
       text, percent(report.flow_share));
 }
 
+// As in "0.35 s", or "6:10:00" later in a long trace.
+std::string time_in_trace(Duration time) {
+  if (time < 10min) return fmt::format("{:g} s", rounded(in_ms(time) / 1000, 3));
+  const std::int64_t seconds = std::chrono::round<std::chrono::seconds>(time) / 1s;
+  return fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+}
+
+// How the trace was cut, and what set each candidate's limit.
+std::vector<std::string> capacity_notes(const CapacityReport& report) {
+  std::vector<std::string> notes;
+  for (const Entry& entry : report.entries) {
+    const Bottleneck* bottleneck = entry.trials.bottleneck();
+    if (bottleneck == nullptr) continue;
+    std::vector<std::string> racks;
+    racks.reserve(bottleneck->racks.size());
+    for (const Bottleneck::Rack& rack : bottleneck->racks) {
+      racks.push_back(fmt::format("ToR {} ({}, {:.0f}%)", rack.tor, rack.receiving ? "receiving" : "sending",
+                                  100 * rack.share));
+    }
+    notes.push_back(fmt::format("{}: at {} times, {:.0f}% of the drops came from {} to {} of the trace{}{}.",
+                                entry.name, entry.trials.smallest_not_carried()->scale,
+                                100 * bottleneck->share, time_in_trace(bottleneck->from),
+                                time_in_trace(bottleneck->until), racks.empty() ? "" : ", most at ",
+                                racks.empty() ? "" : in_a_sentence(racks)));
+  }
+  if (report.windows) {
+    notes.push_back(
+        report.windows->describe() +
+        " Figures beside a scale are of the window that dropped most. --unbroken plays it whole.");
+  }
+  return notes;
+}
+
+Json bottleneck_json(const Bottleneck* bottleneck) {
+  if (bottleneck == nullptr) return {};
+  Json racks = Json::array();
+  for (const Bottleneck::Rack& rack : bottleneck->racks)
+    racks.push_back({{"tor", rack.tor.value}, {"receiving", rack.receiving}, {"share", rack.share}});
+  return {{"from_ms", in_ms(bottleneck->from)},
+          {"until_ms", in_ms(bottleneck->until)},
+          {"share", bottleneck->share},
+          {"tors", racks}};
+}
+
 // What a candidate's load is measured against: its price or its power.
 struct Expense {
   std::optional<double> FabricCost::* amount;
@@ -195,6 +239,7 @@ Json entry_json(const Entry& entry) {
   return {{"name", entry.name},
           {"scale", entry.trials.scale()},
           {"limited_by", limited_by(entry.trials)},
+          {"bottleneck", bottleneck_json(entry.trials.bottleneck())},
           {"price", or_null(entry.cost.price)},
           {"watts", or_null(entry.cost.watts)},
           {"scale_per_price", or_null(money.scale_for_each(entry))},
@@ -208,6 +253,12 @@ Json entry_json(const Entry& entry) {
 
 }  // namespace
 
+std::string CapacityReport::Windows::describe() const {
+  return fmt::format(
+      "The trace is cut into {} windows of {} minutes, each rehearsed after a warm-up of {} minutes.", count,
+      length / 1min, warm_up / 1min);
+}
+
 Json CapacityReport::to_json() const {
   Json candidates = Json::array();
   for (const Entry& entry : entries) candidates.push_back(entry_json(entry));
@@ -220,6 +271,10 @@ Json CapacityReport::to_json() const {
       {"max_dropped_share", limits.most_dropped_share},
       {"max_completion_ms", limits.most_completion_ms ? Json(*limits.most_completion_ms) : Json()},
       {"sweep", swept_key.empty() ? Json() : Json(swept_key)},
+      {"windows", windows ? Json{{"count", windows->count},
+                                 {"length_ms", in_ms(windows->length)},
+                                 {"warm_up_ms", in_ms(windows->warm_up)}}
+                          : Json()},
       {"warnings", all_warnings(*this)},
       {"candidates", candidates}};
 }
@@ -235,6 +290,7 @@ std::string CapacityReport::describe() const {
     }
   }
   lines.emplace_back();
+  std::ranges::copy(capacity_notes(*this), std::back_inserter(lines));
   for (const std::string& warning : all_warnings(*this)) lines.push_back("warning: " + warning);
   return fmt::format("{}\n{}\n{}\n", fmt::join(lines, "\n"), criterion(*this), capacity_verdict(entries));
 }
@@ -242,6 +298,9 @@ std::string CapacityReport::describe() const {
 std::string CapacityReport::page() const {
   Json data = to_json();
   data["table"] = capacity_table(*this);
+  std::string notes = criterion(*this);
+  for (const std::string& note : capacity_notes(*this)) notes += " " + note;
+  data["criterion"] = notes;
   return page_with_data(kCapacityTemplate, data);
 }
 

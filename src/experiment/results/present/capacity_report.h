@@ -1,6 +1,7 @@
 // The answer of `heliostat capacity`, for programs, terminals and browsers.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,11 +19,20 @@ struct CapacityReport {
     FabricCost cost;
   };
 
+  struct Windows {
+    std::size_t count = 0;
+    Duration length{};
+    Duration warm_up{};
+
+    [[nodiscard]] std::string describe() const;
+  };
+
   std::string subject;  // Names the trace and the fabrics.
   CapacityLimits limits;
-  bool times_jobs = false;  // The limit on completion is for jobs too.
-  double flow_share = 0;    // Of the trace's bytes, those in rows with no duration.
-  std::string swept_key;    // Empty if nothing was swept.
+  bool times_jobs = false;         // The limit on completion is for jobs too.
+  double flow_share = 0;           // Of the trace's bytes, those in rows with no duration.
+  std::string swept_key;           // Empty if nothing was swept.
+  std::optional<Windows> windows;  // If the trace was cut.
   std::vector<Entry> entries;
   std::vector<std::string> warnings;
 

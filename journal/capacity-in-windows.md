@@ -1,0 +1,60 @@
+# `capacity` cuts a long trace into windows
+
+## The problem
+
+A buyer has a day of flow records. One rehearsal of it uses one or two cores, and a search made about 11 of them in turn, and then up to 90 at lighter loads. That took hours at 256 ToRs.
+[A cheaper link model](link-model-follows-change.md) left a day near its limit at a few hundred core-seconds, which is still minutes for each trial. The trace and the packet fabric are those of that entry.
+
+## The design
+
+A trial plays windows of ten minutes side by side, each after five minutes of warm-up, and adds up their drops. It fails once the sum passes what the *whole* trace may drop.
+
+- **The threads make no difference.** Windows are taken in a fixed order, by the bytes of their busiest ToR. Only the shortest run of them that passes the allowance counts. A window is given up as soon as those before it have dropped too much, since it can then never count.
+- **No window is skipped** in a trial that is carried. A policy can drop more at a lighter load, so a window that was clean at a heavier one proves nothing.
+- **Nothing is stored for a window** but the place of its first row. Its rows are read and scaled when it is played, so a search holds no file for each window. The limit of 2^62 bytes then applies to a window. It had capped the day's scale at 6.
+- **Lighter loads** are at most three, in bands 6 to 12%, 12 to 24% and 24 to 48% below the answer, and only where bisection has not been. It left one or none to try in these runs.
+- **The search overshoots less.** It went 1, 2, 8. Nothing can stop a window in its warm-up, and overload is the dearest thing to rehearse, so with windows it goes 1, 2, 4, 8, 32.
+
+`rehearse` is never cut, because joined windows have no one history of circuits to check or score.
+
+## How long a warm-up
+
+I began with windows of five minutes and 30 s of warm-up. On two hours of seed 2 that gave 3.50, against 3.36 unbroken. The busy spell there lasts from 5,361 to 5,481 s. These are the terabytes dropped in it, by when the rehearsal began:
+
+| Began at, s | 30 | 2,000 | 3,500 | 4,500 | 4,800 | 5,070 | 5,200 | 5,300 |
+|---|---|---|---|---|---|---|---|---|
+| At 3.4 times | 18.7 | 22.0 | 21.4 | 20.4 | 21.4 | 21.1 | 19.6 | 19.1 |
+| At 3.5 times | 24.1 | 25.3 | 24.2 | 24.1 | 24.7 | 25.7 | 26.6 | 22.6 |
+
+A window whose warm-up began at 5,370 s, inside the spell, dropped 14.1 and 16.3 after 5,400 s. The others dropped 14.0 to 16.7, and 16.6 to 20.1. A fabric that starts dark during a surge gives the surge its circuits at once, which flatters it.
+From five minutes before, the start makes no difference beyond the scatter. That costs half as much again as the trace itself. Ten and five minutes gave 3.47 there, for 145 core-seconds against 118.
+
+## Against an unbroken search
+
+At 256 ToRs under `adaptive`, on a loaded machine. The thin fabric has four one-way circuits that move in 10 ms, and a core that is six times oversubscribed.
+
+| Trace | Fabric | Unbroken | In windows | Core-seconds, unbroken and in windows |
+|---|---|---|---|---|
+| An hour, seed 3 | Packet | 3.47 | 3.46 | 49, 63 |
+| An hour, seed 4 | Packet | 2.62 | 2.62 | 33, 34 |
+| An hour, seed 5 | Packet | 3.46 | 3.50 | 48, 62 |
+| An hour, seed 3 | Thin | 3.18 | 3.18 | 49, 67 |
+| Two hours, seed 2 | Packet | 3.36 | 3.47 | 101, 145 |
+
+The aim was 3%, and the last misses it. There the unbroken trace is itself ragged. It may drop about 23.4 TB:
+
+| Scale | 3.33 | 3.35 | 3.37 | 3.38 | 3.39 | 3.40 | 3.41 | 3.42 | 3.43 | 3.45 | 3.47 | 3.49 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Dropped, TB | 21.2 | 19.5 | 18.8 | 19.9 | 23.4 | 21.7 | 20.5 | 21.8 | 24.0 | 22.0 | 21.2 | 26.7 |
+
+Bisection happened on 3.39 and 3.43, the two loads below 3.49 that fail. So an answer for such a trace is good to about 3% with or without windows.
+
+## Weighed and not built
+
+A search on the 32 worst windows alone, with the answer then confirmed on all. By my count it needed two or three whole passes and some 400 runs of the dearest windows, against about seven passes for plain bisection, where failing trials already end early.
+The two came within 15% on paper, so the simple one stayed.
+
+## The racks and the time
+
+The lightest trial that failed gives them, from its own series and its ToRs' totals: the shortest time with nine tenths of its drops, and the ToRs that dropped nine tenths, up to five. If that trial was stopped early, it is played once more to its end.
+With windows they are of the window that dropped most, and the ToRs' totals include its warm-up.

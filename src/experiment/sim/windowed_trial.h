@@ -1,0 +1,16 @@
+// One trial of a capacity search, for a trace that has been cut into windows.
+#pragma once
+
+#include "experiment/sim/capacity.h"
+
+namespace heliostat {
+
+// Rehearses the search's windows side by side with the fast engine, busiest first, and adds up what each
+// drops after its warm-up. The trial ends with the first window that brings the sum past what the whole trace
+// may drop. Later windows that have begun by then count for nothing, so the threads make no difference.
+//
+// Unless `to_the_end`, a window that has dropped far too much is stopped, and then has no summary.
+Result<Trial> try_in_windows(const CapacitySearch& search, const CapacityCandidate& candidate, double scale,
+                             std::size_t threads, bool to_the_end);
+
+}  // namespace heliostat
