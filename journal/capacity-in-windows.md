@@ -49,6 +49,8 @@ The aim was 3%, and the last misses it. There the unbroken trace is itself ragge
 
 Bisection happened on 3.39 and 3.43, the two loads below 3.49 that fail. So an answer for such a trace is good to about 3% with or without windows.
 
+Nothing was compared on a fabric with rotors. There, an hour at 256 ToRs had finished only two or three trials after three minutes, either way, because of [the planner's cost](link-model-follows-change.md#what-stands-in-the-way-now).
+
 ## Weighed and not built
 
 A search on the 32 worst windows alone, with the answer then confirmed on all. By my count it needed two or three whole passes and some 400 runs of the dearest windows, against about seven passes for plain bisection, where failing trials already end early.

@@ -55,4 +55,7 @@ and the sources now come in another order, which is the likely cause. The fabric
 An hour at 4,096 ToRs on the default fabric takes 57 core-seconds on four threads, and the leader's thread has 25 of them. Its profile is flat: `Ledger::book` 7%, the forecaster's visits 5%, demand peaks 4%.
 So the real planner, on one thread, bounds what cores gain. At 256 ToRs on the default fabric, `RotorLoads` in the planner is half of 75 µs a row.
 
-Static spines with no rotors are still solved whole at each change.
+At twice that load it is 80%, and the default fabric costs 25 core-milliseconds for each second of trace. At six times, relays are overloaded, the link model dominates again, and it costs 190.
+`paths/next-buying-rotor-loads.patch` takes a third off the first.
+
+Static spines with no rotors are still solved whole at each change. So is a packet network of up to 128 ToRs, which `paths/next-buying-small-packet-fabrics.patch` makes 15 times cheaper.
