@@ -47,7 +47,8 @@ The header held the standard library, fmt, Boost's containers, nlohmann-json and
 | Sanitized builds of only what runs | The thread sanitizer no longer builds five folders of tests that it never ran, and neither builds the benchmarks. Not timed | Chosen |
 
 **What stands in the way.** I had expected the libraries' headers to be the cost. But by `-ftime-report`, instantiating templates is half of each compilation, and generating code only 3 to 13%.
-A small file of the protocol takes 7 s. The likely cause is the variant of all messages, which every file instantiates. That was not traced, and is where to look next.
+A file that only includes `fabric/fabric.h` takes 2.6 s, one with `protocol/message.h` 5.9 s, and one with `protocol/node.h` 9.2 s.
+The likely cause is the variant of all messages, whose moves and destructor the inline `Outbox::send` instantiates in every file. Defining those once, out of line, is what to try next.
 
 ## The fuzz targets
 

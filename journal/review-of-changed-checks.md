@@ -325,3 +325,19 @@ Both follow from [bug 2301](bugs/2301-drain-in-a-lull.md): a drain needs room fo
 | `test_a_drain_is_watched_for_as_long_as_it_takes` | The drain ends at 16 to 17 s, not 12 to 13 | As strict. The window is as narrow, and it is exactly the traffic's end plus that memory. It also fails if the peak is forgotten early |
 | `DrainBesideSteps` | A drain that waits for traffic to end has 8 s, not 3, and the steps last as much longer | Looser in time, with good reason. The slack after the drain may end was 2 s, and is 2 to 3. Steps must still remain. The drain that gets another circuit keeps its 3 s |
 | `waiting_steps_test.cpp`, `withheld_steps_test.cpp` | Waits for traffic to end grew by the same 5 s | Looser in time, with the same reason. Where a test expects nothing to happen, the longer wait is needed to keep it as strict |
+
+### Reservations on a drained part
+
+A tester's checker had found jobs on a drained part in two runs of six. It forbids that from the moment at which a drain commits, but the manual lets a drain wait for the job's move.
+Seven new records of 60 to 110 s, on its two duplex fabrics and four of them with faults, were also judged against drains that had been answered as done.
+
+| | Reads | Of those, on the part |
+|---|---|---|
+| The checker's own rule | About 2,500 lists of jobs | 48, in two records without faults |
+| The committed wiring, after the drain was done | 486 | 0 |
+| Lists of jobs, after the drain was done | 339 | 3 |
+
+**Verdict: the check is outdated.** 45 of the 48 were under five drains that had not been called safe, and said why they waited.
+
+The other three are one job, which was granted circuits on a spine a moment before a forced drain of it. Those never lit, so the drain rightly ended. The list went on naming that spine for about half a second, and counted the circuits there as dark.
+No traffic was affected, and no promise is broken. But a check that is held to safe drains must allow a listed circuit that is dark.
