@@ -7,6 +7,11 @@
 **Cause.** Not traced. It is older than the latest fixes: 21 more runs at `5ebd97ad` took 12 to 28 s each, and 21 at `dec68873` beside them took 12 to 21 s. None failed.
 In the slowest, two leaders stepped down within 0.6 s as no majority answered, and five more terms passed in 18 s before the next was elected. So the time may go to elections whose votes queue behind the hosts' packets. It belongs with [761](761-an-overwhelmed-emulation.md).
 
+**With fewer heartbeats.** Once links at rest shared one heartbeat, starts were timed again beside `a6789b72`, but only at a load of 150 on 32 cores, which starves both.
+The old program took 21, 26, 35 and 46 s, with its set-up, and failed once. The new one took 17, 17, 17 and 29 s, and failed twice. So that change is not shown to have fixed this, and a quiet machine must decide.
+One more start of the new program kept its log. It was ready in term 5, about 7 s after the first election. Two leaders stepped down within 0.6 s as no majority answered, and their followers had heard of them only after 0.3 to 0.7 s. A third stepped down for its slow links.
+So replicas' messages do wait for longer than a leader does.
+
 **Not tried.** It was found too late to test a change to elections.
 
 **Cost.** None, as it is open.
