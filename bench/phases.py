@@ -7,7 +7,6 @@
 
 import argparse
 import bisect
-import csv
 import json
 import math
 import os
@@ -17,15 +16,14 @@ import socket
 import subprocess
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import nullcontext, suppress
 from pathlib import Path
-from statistics import mean, median
-from typing import NamedTuple
 
 from measure import SECONDS_TO_LOAD, Bench, Json, describe, running, seconds_taken
+from needs import (PHASES, Need, describe_needs, even_first_tors, find_bursts, finishes, print_bursts, rank,
+                   read_needs)
 
-SHORTEST_NEED_US = 50_000
 SETTLED_MS = 100  # In this time, the circuits of time zero are lit, and every busy thread runs.
 # The call that a thread made last says what it sleeps for.
 SLEEPS = {"epoll_wait": "input", "clock_nanosleep": "timer", "futex": "thread", "fdatasync": "disk"}
@@ -41,21 +39,6 @@ EVENT = re.compile(r" *(-?\d+) +([\d.]+): +(\S+): *(.*)")
 SWITCH = re.compile(r"prev_pid=(\d+) .*prev_state=(\S+) .*next_pid=(\d+)")
 Window = tuple[float, float]
 Spent = dict[str, float]  # The ms in each state.
-
-
-class Need(NamedTuple):
-    """Times are in ms: `onset` from the trace's start, and the others from `onset`."""
-    onset: float
-    planned: float
-    lit: float
-    host: int
-    switch: int
-    evicts: bool
-
-
-def rank(values: Iterable[float], share: float) -> float:
-    ordered = sorted(values)
-    return ordered[math.ceil(share * len(ordered)) - 1]
 
 
 def sync_ms(folder: Path, size: int) -> Iterator[float]:
@@ -145,76 +128,6 @@ def record(options: argparse.Namespace) -> None:
                 play(bench, trace, bench.folder / f"{workload}-{kind}-{seed}", kind == "traced")
 
 
-def read_needs(trace: Path, out: Path, setup: Json) -> Iterator[Need]:
-    """Joins the needs that were met with their circuits and stages. A pair must have one row at a time."""
-    stages: dict[tuple[int, int, int], list[tuple[int, bool]]] = defaultdict(list)
-    wiring: dict[int, dict[int, int]] = defaultdict(dict)
-    for step in map(json.loads, (out / "schedule.jsonl").read_text().splitlines()[1:]):
-        before, made = wiring[step["spine"]], dict(step.get("connect", []))
-        receiving, taken, freed = set(before.values()), set(made.values()), dict(step.get("disconnect", []))
-        for src, dst in made.items():
-            stages[step["spine"], src, dst].append((step["at_us"], src in before or dst in receiving))
-        wiring[step["spine"]] = {s: d for s, d in before.items() if s not in freed and d not in taken} | made
-    circuits = defaultdict(list)
-    for row in csv.DictReader((out / "circuits.csv").read_text().splitlines()):
-        circuits[row["src"], row["dst"]].append((int(row["up_us"]), float(row["down_us"] or "inf"), int(row["spine"])))
-    for row in csv.DictReader(trace.read_text().splitlines()):
-        onset, length = int(row["start_us"]), int(row["duration_us"])
-        if row["dst"] == "*" or onset == 0 or length < SHORTEST_NEED_US:
-            continue
-        src, dst = int(row["src"]), int(row["dst"])
-        due = round(int(row["bytes"]) * 8 / length / 1000 / setup["link_gbps"])
-        own = [each for each in sorted(circuits[row["src"], row["dst"]]) if each[1] > onset]
-        for level in range(1, due + 1):
-            for up, _, spine in own:
-                if sum(other[0] <= max(up, onset) < other[1] for other in own) >= level:
-                    spine = own[level - 1][2] if own[level - 1][0] == up else spine
-                    if onset < up < onset + length:
-                        at, evicts = max(stage for stage in stages[spine, src, dst] if stage[0] <= up)
-                        host = src * setup["hosts"] // setup["tors"]
-                        yield Need(onset / 1000, (at - onset) / 1000, (up - onset) / 1000, host, spine, evicts)
-                    break
-
-
-def find_bursts(needs: list[Need], tors: int) -> list[list[Need]]:
-    by_onset = defaultdict(list)
-    for need in needs:
-        by_onset[need.onset].append(need)
-    return [burst for burst in by_onset.values() if len(burst) >= tors]
-
-
-def finishes(burst: list[Need], phase: str, unit: str) -> dict[int, float]:
-    """A host or a switch has finished when the last of its needs has."""
-    ends: dict[int, float] = {}
-    for index, need in enumerate(burst):
-        key = index if unit == "need" else getattr(need, unit)
-        ends[key] = max(ends.get(key, -math.inf), getattr(need, phase))
-    return ends
-
-
-def describe_needs(needs: list[Need]) -> str:
-    return (f"{len(needs)} needs, {mean(need.evicts for need in needs):.0%} evict; mean ms until planned "
-            f"{mean(need.planned for need in needs):.2f}, until lit {mean(need.lit for need in needs):.2f}")
-
-
-def print_bursts(bursts: list[list[Need]]) -> None:
-    print(f"{len(bursts)} bursts of {median(map(len, bursts))} needs; half, 90%, last and tail, as median (range)")
-    for phase in ("planned", "lit"):
-        for unit in ("need", "host", "switch"):
-            marks = [[rank(finishes(burst, phase, unit).values(), s) for s in (0.5, 0.9, 1)] for burst in bursts]
-            columns = zip(*([*each, each[2] - each[1]] for each in marks))
-            print(f"  {phase} by {unit}:", *(f"{median(c):.2f} ({min(c):.2f} to {max(c):.2f})" for c in columns))
-    ordered = [sorted(burst, key=lambda need: need.lit) for burst in bursts]
-    print("  first 90%:", describe_needs([need for burst in ordered for need in burst[:len(burst) * 9 // 10]]))
-    print("  last 10%:", describe_needs([need for burst in ordered for need in burst[len(burst) * 9 // 10:]]))
-    print("  the very last:", describe_needs([burst[-1] for burst in ordered]))
-    for unit in ("host", "switch"):
-        last = [getattr(burst[-1], unit) for burst in ordered]
-        loads = [Counter(getattr(need, unit) for need in burst) for burst in ordered]
-        share = median(load[each] / mean(load.values()) for each, load in zip(last, loads))
-        print(f"  last {unit}: {Counter(last).most_common()}, with {share:.2f} times the mean's needs")
-
-
 def thread_times(perf: Path, start: float, windows: list[Window]) -> dict[int, Spent]:
     """Each thread's ms in each state within the windows. Its samples divide the time for which it ran."""
     times: dict[int, Spent] = defaultdict(lambda: defaultdict(float))
@@ -289,12 +202,14 @@ def report(folder: Path, workload: str, kind: str) -> None:
         facts, out = json.loads(file.read_text()), file.with_suffix("")
         summary = json.loads((out / "summary.json").read_text())
         setup = summary["setup"]
-        needs = sorted(read_needs(folder / facts["trace"], out, setup), key=lambda need: need.lit)
+        first_tors = even_first_tors(setup["tors"], setup["hosts"])
+        every = read_needs(folder / facts["trace"], out, first_tors, setup["link_gbps"])
+        needs = sorted((need for need in every if need.lit < math.inf), key=lambda need: need.lit)
         hops = (f"{hop} {t['p50_ms']}/{t['of_p99_ms']}" for hop, t in summary["retarget_hops"].items())
         print(f"{out.name}: taken {facts['taken_s']:.2f}s {describe(summary, True)}\n  p50/of p99:", *hops)
         print(f"  syncs {summary['log_sync']}\n  all: {describe_needs(needs)}")
         print(f"  slowest 1%: {describe_needs(needs[len(needs) * 99 // 100:])}")
-        for phase in ("planned", "lit"):
+        for phase in PHASES:
             marks = (rank((getattr(need, phase) for need in needs), share) for share in (0.5, 0.9, 0.99, 1))
             print(f"  {phase}: half, 90%, 99%, last", *(f"{mark:.2f}" for mark in marks))
         bursts += (own := sorted(find_bursts(needs, setup["tors"])))
