@@ -14,73 +14,140 @@ bool has_held(Time now, Time& since, bool holds, Duration span) {
 
 }  // namespace
 
-IdVector<HostId, CutHosts::Sightings> CutHosts::gather(std::span<const SpineEnds> spines,
-                                                       const IsFresh& fresh) const {
-  IdVector<HostId, Sightings> seen(layout_.hosts);
-  IdVector<HostId, std::ptrdiff_t> misses(layout_.hosts, 0);
-  IdVector<HostId, std::ptrdiff_t> deaf(layout_.hosts, 0);
-  const std::ptrdiff_t answering = std::ranges::count_if(spines, &SpineEnds::answers);
-  const bool reports_arrive = std::ranges::any_of(layout_.all_hosts(), fresh);
+CutHosts::CutHosts(const Fabric& fabric, const Layout& layout)
+    : control_(fabric.control),
+      layout_(layout),
+      first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
+      spines_(fabric.demand_aware.spines),
+      places_(layout.hosts, 0),
+      news_(layout.hosts) {}
+
+CutHosts::Host& CutHosts::enter(HostId host) {
+  if (places_[host] == 0) {
+    hosts_.emplace_back(host, Host{.timers = std::vector<Timers>(spines_.size())});
+    places_[host] = static_cast<std::uint32_t>(hosts_.size());
+  }
+  return hosts_[places_[host] - 1].second;
+}
+
+const CutHosts::Host* CutHosts::find(HostId host) const {
+  return places_[host] == 0 ? nullptr : &hosts_[places_[host] - 1].second;
+}
+
+void CutHosts::hear(SpineId spine, const SwitchStatus& before, const SwitchStatus& status) {
+  flip(spine, before.unreached, status.unreached, &Host::unreached);
+  flip(spine, before.shut, status.shut, &Host::shut);
+  if (before.deaf != status.deaf) flip(spine, deaf_hosts(before), deaf_hosts(status), &Host::deaf);
+}
+
+void CutHosts::flip(SpineId spine, std::span<const HostId> before, std::span<const HostId> after,
+                    PortSet Host::* set) {
+  if (std::ranges::equal(before, after)) return;
+  std::vector<HostId> flipped;
+  std::ranges::set_symmetric_difference(before, after, std::back_inserter(flipped));
+  for (const HostId host : flipped) {
+    (enter(host).*set).set(port_of(spine), std::ranges::binary_search(after, host));
+    news_.add(host);
+  }
+}
+
+// A host's first ToR stands for it.
+std::vector<HostId> CutHosts::deaf_hosts(const SwitchStatus& status) const {
+  std::vector<HostId> hosts;
+  for (const TorId tor : status.deaf) {
+    if (const HostId host = layout_.host_of(tor); tor == layout_.first_tor(host)) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+std::optional<bool> CutHosts::reach(HostId host) const {
+  if (serving_.empty()) return std::nullopt;
+  const Host* known = find(host);
+  return known == nullptr || !(serving_ & ~known->unreached).empty();
+}
+
+void CutHosts::update(Time now, std::span<const SpineEnds> spines, const IsFresh& fresh,
+                      std::set<SpineId>& changed) {
+  find_news(now, spines, fresh);
+  news_.drain([&](HostId host) { judge(now, host, spines, changed); });
   for (const SpineEnds& ends : spines) {
-    if (ends.answers) {
-      for (const HostId host : ends.status->unreached) ++misses[host];
-      for (const TorId tor : ends.status->deaf) {
-        if (const HostId host = layout_.host_of(tor); tor == layout_.first_tor(host)) ++deaf[host];
-      }
-      for (const HostId host : ends.status->shut) seen[host].heard = true;
-    } else if (!reports_arrive) {
-      for (const TorId tor : ends.wiring->tors()) {
-        if (ends.wiring->dst_of(tor) != kNoTor || ends.wiring->src_of(tor) != kNoTor)
-          seen[layout_.host_of(tor)].hidden = true;
-      }
-    }
+    if (ends.serves) note_spoilt(now, ends);
   }
-  const bool all_serve =
-      std::ranges::all_of(spines, [](const SpineEnds& ends) { return ends.serves || ends.emptied; });
-  for (const HostId host : seen.ids()) {
-    seen[host].served = misses[host] < answering;
-    seen[host].receives = misses[host] + deaf[host] < answering;
-    seen[host].heard = seen[host].heard || seen[host].served || fresh(host);
-    seen[host].hidden = seen[host].hidden || (seen[host].heard && !all_serve);
+}
+
+// Nothing tells when a host's reports come or go, so that one flag is read for each host on file.
+void CutHosts::find_news(Time now, std::span<const SpineEnds> spines, const IsFresh& fresh) {
+  Switches switches{.all_serve = true};
+  for (const SpineEnds& ends : spines) {
+    switches.answering.set(port_of(ends.spine), ends.answers);
+    switches.serving.set(port_of(ends.spine), ends.serves);
+    switches.all_serve = switches.all_serve && (ends.serves || ends.emptied);
   }
-  return seen;
+  switches.blind = !hosts_.empty() && !std::ranges::all_of(spines, &SpineEnds::answers) &&
+                   std::ranges::none_of(layout_.all_hosts(), fresh);
+  // While the leader is blind, verdicts also follow the wiring.
+  const bool about_all = std::exchange(switches_, switches) != switches || switches.blind;
+  for (auto& [id, host] : hosts_) {
+    const bool is_fresh = fresh(id);
+    if (std::exchange(host.fresh, is_fresh) != is_fresh || about_all || now >= host.due) news_.add(id);
+  }
+}
+
+bool CutHosts::served(HostId host) const {
+  const Host* known = find(host);
+  return !(switches_.answering & ~(known != nullptr ? known->unreached : PortSet())).empty();
+}
+
+bool CutHosts::has_circuit_at_silent_switch(HostId host, std::span<const SpineEnds> spines) const {
+  return std::ranges::any_of(spines, [&](const SpineEnds& ends) {
+    return !ends.answers && std::ranges::any_of(layout_.tors_of(host), [&](TorId tor) {
+      return ends.wiring->dst_of(tor) != kNoTor || ends.wiring->src_of(tor) != kNoTor;
+    });
+  });
 }
 
 // A verdict must stand for a while: a host that starts or wakes is not heard everywhere at once, and keeps
-// its circuits.
-void CutHosts::update(Time now, std::span<const SpineEnds> spines, const IsFresh& fresh,
-                      std::set<SpineId>& changed) {
-  IdVector<HostId, Sightings> seen;
+// its circuits. One that has just gone still counts as served, or as mended, for `quiet_after`.
+void CutHosts::judge(Time now, HostId id, std::span<const SpineEnds> spines, std::set<SpineId>& changed) {
+  ++judged_;
+  Host& host = enter(id);
+  const PortSet& answering = switches_.answering;
+  const bool is_served = served(id);
+  const bool receives =
+      (host.unreached & answering).size() + (host.deaf & answering).size() < answering.size();
+  const bool heard = is_served || host.fresh || !(host.shut & answering).empty();
+  // Only a switch that does not answer could tell.
+  const bool hidden =
+      (heard && !switches_.all_serve) || (switches_.blind && has_circuit_at_silent_switch(id, spines));
+  host.due = kNever;
+  const auto stands = [&](Time& since, bool holds, Duration span) {
+    if (has_held(now, since, holds, span)) return true;
+    if (holds) host.due = std::min(host.due, since + span);
+    return false;
+  };
   for (const SpineEnds& ends : spines) {
-    const std::span<const HostId> unreached =
-        ends.serves ? ends.status->unreached : std::span<const HostId>();
-    if (ends.serves && seen.size() == 0 &&
-        !(unreached.empty() && ends.status->unusable.empty() && ends.status->deaf.empty()))
-      seen = gather(spines, fresh);
-    if (ends.serves) {
-      note_spoilt(now, ends, seen);
-      note_worse(now, ends, seen);
+    const std::size_t port = port_of(ends.spine);
+    Timers& since = host.timers[port];
+    AtSpine& at = spines_[port];
+    const bool unreached = ends.serves && host.unreached.has(port);
+    const bool seems_off = unreached && !is_served && !hidden && (host.shut.has(port) || !heard);
+    host.off.set(port, stands(since.off, seems_off, 2 * control_.lease + kTimeToRestartHost));
+    const bool cut = stands(since.cut, unreached && heard, control_.quiet_after);
+    if (cut ? at.cut.insert(id).second : at.cut.erase(id) > 0) changed.insert(ends.spine);
+    if (!ends.serves) continue;
+    const bool deaf = host.deaf.has(port);
+    if (stands(since.worse, unreached ? is_served : deaf && receives, 2 * control_.quiet_after))
+      at.spoilt.insert(id);
+    if (stands(since.mended, !unreached && !deaf && at.spoilt.contains(id), 2 * control_.quiet_after)) {
+      at.spoilt.erase(id);
+      since.mended = kNever;
     }
-    AtSpine& at = spines_[ends.spine];
-    std::erase_if(at.unreached,
-                  [&](const auto& entry) { return !std::ranges::binary_search(unreached, entry.first); });
-    const std::vector<HostId> cut_before = std::exchange(at.cut, {});
-    at.off.clear();
-    for (const HostId host : unreached) {
-      const auto [served, receives, heard, hidden] = seen[host];
-      const bool shut = std::ranges::binary_search(ends.status->shut, host);
-      const bool off = !served && !hidden && (shut || !heard);
-      Pending& since = at.unreached[host];
-      if (has_held(now, since.cut, heard, control_.quiet_after)) at.cut.push_back(host);
-      if (has_held(now, since.off, off, 2 * control_.lease + kTimeToRestartHost)) at.off.push_back(host);
-    }
-    if (at.cut != cut_before) changed.insert(ends.spine);
   }
 }
 
 // A host that has just gone still counts as served for `quiet_after`.
-void CutHosts::note_spoilt(Time now, const SpineEnds& ends, const IdVector<HostId, Sightings>& seen) {
-  std::map<Circuit, Unusable>& unusable = spines_[ends.spine].unusable;
+void CutHosts::note_spoilt(Time now, const SpineEnds& ends) {
+  std::map<Circuit, Unusable>& unusable = spines_[port_of(ends.spine)].unusable;
   std::erase_if(unusable, [&](const auto& entry) {
     return ends.wiring->dst_of(entry.first.src) != entry.first.dst ||
            !std::ranges::binary_search(ends.status->unusable, entry.first.src);
@@ -88,55 +155,44 @@ void CutHosts::note_spoilt(Time now, const SpineEnds& ends, const IdVector<HostI
   for (const TorId src : ends.status->unusable) {
     const TorId dst = ends.wiring->dst_of(src);
     if (dst == kNoTor) continue;
-    const bool both_run = seen[layout_.host_of(src)].served && seen[layout_.host_of(dst)].served;
+    const bool both_run = served(layout_.host_of(src)) && served(layout_.host_of(dst));
     Unusable& known = unusable[{ends.spine, src, dst}];
     if (has_held(now, known.both_run, both_run, 2 * control_.quiet_after)) known.spoilt = true;
   }
 }
 
-// A host that has just gone seems mended for as long.
-void CutHosts::note_worse(Time now, const SpineEnds& ends, const IdVector<HostId, Sightings>& seen) {
-  const SwitchStatus& status = *ends.status;
-  std::map<HostId, Worse>& worse = spines_[ends.spine].worse;
-  for (const HostId host : status.unreached) worse.try_emplace(host);
-  for (const TorId tor : status.deaf) worse.try_emplace(layout_.host_of(tor));
-  for (auto entry = worse.begin(); entry != worse.end();) {
-    auto& [host, known] = *entry;
-    const bool unreached = std::ranges::binary_search(status.unreached, host);
-    const bool deaf = std::ranges::binary_search(status.deaf, layout_.first_tor(host));
-    const bool is_worse = unreached ? seen[host].served : deaf && seen[host].receives;
-    if (has_held(now, known.since, is_worse, 2 * control_.quiet_after)) known.spoilt = true;
-    const bool mended = has_held(now, known.mended, !unreached && !deaf, 2 * control_.quiet_after);
-    entry = mended ? worse.erase(entry) : std::next(entry);
-  }
-}
-
 KnownFaults CutHosts::faults(SpineId spine) const {
+  const AtSpine& at = spines_[port_of(spine)];
   KnownFaults faults;
-  for (const auto& [host, known] : spines_[spine].worse) {
-    if (known.spoilt) std::ranges::copy(layout_.tors_of(host), std::back_inserter(faults.tors));
-  }
-  for (const auto& [circuit, known] : spines_[spine].unusable) {
+  for (const HostId host : at.spoilt)
+    std::ranges::copy(layout_.tors_of(host), std::back_inserter(faults.tors));
+  for (const auto& [circuit, known] : at.unusable) {
     if (known.spoilt) faults.circuits.push_back(circuit);
   }
   return faults;
 }
 
 void CutHosts::recall(SpineId spine, const KnownFaults& faults) {
-  for (const TorId tor : faults.tors) spines_[spine].worse[layout_.host_of(tor)].spoilt = true;
-  for (const Circuit& circuit : faults.circuits) spines_[spine].unusable[circuit].spoilt = true;
+  AtSpine& at = spines_[port_of(spine)];
+  for (const TorId tor : faults.tors) {
+    enter(layout_.host_of(tor));
+    at.spoilt.insert(layout_.host_of(tor));
+    news_.add(layout_.host_of(tor));
+  }
+  for (const Circuit& circuit : faults.circuits) at.unusable[circuit].spoilt = true;
 }
 
 // An end that is off gives no light, which may explain that the other has no carrier, but nothing else.
 bool CutHosts::excuses(const Circuit& circuit, const SwitchStatus& status) const {
-  const AtSpine& at = spines_[circuit.spine];
+  const AtSpine& at = spines_[port_of(circuit.spine)];
   if (const auto known = at.unusable.find(circuit); known != at.unusable.end() && known->second.spoilt)
     return false;
-  for (const TorId tor : {circuit.src, circuit.dst}) {
-    const auto known = at.worse.find(layout_.host_of(tor));
-    if (known != at.worse.end() && known->second.spoilt) return false;
-  }
-  const auto is_off = [&](TorId tor) { return std::ranges::binary_search(at.off, layout_.host_of(tor)); };
+  if (at.spoilt.contains(layout_.host_of(circuit.src)) || at.spoilt.contains(layout_.host_of(circuit.dst)))
+    return false;
+  const auto is_off = [&](TorId tor) {
+    const Host* known = find(layout_.host_of(tor));
+    return known != nullptr && known->off.has(port_of(circuit.spine));
+  };
   const auto is_sound = [&](TorId tor) {
     const bool deaf = tor == circuit.dst && std::ranges::binary_search(status.deaf, tor) &&
                       !std::ranges::binary_search(status.no_carrier, tor);
@@ -147,7 +203,7 @@ bool CutHosts::excuses(const Circuit& circuit, const SwitchStatus& status) const
 }
 
 void CutHosts::add_ports(SpineId spine, std::vector<SwitchPort>& ports) const {
-  for (const HostId host : spines_[spine].cut) {
+  for (const HostId host : spines_[port_of(spine)].cut) {
     for (const TorId tor : layout_.tors_of(host)) ports.insert(ports.end(), {{tor, false}, {tor, true}});
   }
 }

@@ -44,6 +44,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   if (status.boot == link.status.boot && status.sequence <= link.status.sequence) return;
   const SwitchStatus before = std::exchange(link.status, status);
   link.status.lit.clear();
+  cut_.hear(spine, before, status);
   link.heard_at = now;
   link.broken = false;
   if (status.serving) link.served = status.boot;
@@ -163,15 +164,7 @@ void SwitchLinks::hear_hosts(Time now, const std::function<bool(HostId, SpineId)
   }
 }
 
-std::optional<bool> SwitchLinks::reach(HostId host) const {
-  std::optional<bool> reached;
-  for (const SpineId spine : state_.wiring().spines()) {
-    if (!links_[spine].usable) continue;
-    reached = !std::ranges::binary_search(links_[spine].status.unreached, host);
-    if (*reached) break;
-  }
-  return reached;
-}
+std::optional<bool> SwitchLinks::reach(HostId host) const { return cut_.reach(host); }
 
 bool SwitchLinks::shut(HostId host) const {
   return std::ranges::any_of(state_.wiring().spines(), [&](SpineId spine) {
@@ -259,6 +252,7 @@ void SwitchLinks::update_usable(Time now, SpineId spine) {
   }
   const bool usable = link.status.serving && answers && commandable(spine);
   if (std::exchange(link.usable, usable) == usable) return;
+  cut_.set_serving(spine, usable);
   update_unreached(spine);
   if (planner_ != nullptr) planner_->set_usable(spine, usable);
 }
