@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "experiment/results/figures.h"
+#include "experiment/results/starvation.h"
 #include "formats/text/fields.h"
 
 namespace heliostat {
@@ -191,6 +192,7 @@ std::string describe_summary(const Json& summary) {
                     done.is_null() ? "not done" : "done at " + milliseconds(done)));
   }
   for (const Json& warning : summary.at("warnings")) add(lines, "warning", warning.get<std::string>());
+  for (const std::string& cause : starved_by(summary)) add(lines, "starved", cause);
   if (is_fast(summary) && summary.at("broken_promises").empty()) {
     add(lines, "promises",
         "not tested by the fast engine; every byte is accounted for, and every circuit was possible");

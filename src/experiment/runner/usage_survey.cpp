@@ -1,5 +1,7 @@
 #include "experiment/runner/usage_survey.h"
 
+#include "runtime/system/process.h"
+
 namespace heliostat {
 namespace {
 
@@ -15,6 +17,8 @@ UsageSurvey::UsageSurvey(const Cluster& cluster, std::unique_ptr<Runtime> runtim
       transport_(runtime->transport()),
       tally_(cluster.site->fabric),
       thread_(std::move(runtime)) {
+  if (std::ranges::all_of(cluster.members, &Address::is_loopback, &Member::address))
+    machine_.emplace(allowed_cores());
   transport_.handlers.usage = [this](NodeId from, const ProcessUsage& sample) {
     tally_.add(from, sample, clock_now());
   };
@@ -32,7 +36,10 @@ void UsageSurvey::cover(Time start, Duration length) {
 
 Json UsageSurvey::finish() {
   thread_.stop();
-  return tally_.summarise();
+  Json usage = tally_.summarise();
+  if (Json load = machine_ ? machine_->summarise() : Json(); !load.is_null())
+    usage["machine"] = std::move(load);
+  return usage;
 }
 
 Time UsageSurvey::tick(Time now, Outbox& /*out*/) {
@@ -46,6 +53,7 @@ Time UsageSurvey::tick(Time now, Outbox& /*out*/) {
   ProcessUsage own = own_usage(Time(), {});
   own.asked_at = now;
   tally_.add({Role::kClient}, own, now);
+  if (machine_ && round_at_ >= start_) machine_->sample(now);
   plan_next_round(now);
   return round_at_;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "experiment/runner/machine_load.h"
 #include "experiment/runner/usage_tally.h"
 #include "runtime/clients/client_thread.h"
 
@@ -13,7 +14,8 @@ class UsageSurvey : private Node {
   UsageSurvey(const Cluster& cluster, std::unique_ptr<Runtime> runtime);
 
   void cover(Time start, Duration length);
-  // Stops it, and returns UsageTally::summarise().
+  // Stops it, and returns UsageTally::summarise(). If the whole cluster is on this machine, that has
+  // `machine` too.
   Json finish();
 
  private:
@@ -24,6 +26,7 @@ class UsageSurvey : private Node {
   std::vector<NodeId> nodes_;
   Transport& transport_;
   UsageTally tally_;
+  std::optional<MachineLoad> machine_;
   Time start_ = kNever;
   Time end_ = kNever;
   Time round_at_ = clock_now();
