@@ -45,6 +45,12 @@ def test_a_budget_is_refused_if_hosts_would_seem_stale_at_the_pace_that_keeps_it
     init("c", "tors = 64\n", "--no-emulation", "--tor-hosts", 64, "--collectors", 2, "--packet-budget", 2000, status=2)
 
 
+def test_a_box_for_each_of_many_tors_fits_once_rows_may_grow_older(init, tmp_path):
+    """Each collector has 192 hosts, whose writes are too far apart for rows that last 100 ms."""
+    init("c", "tors = 16384\n", "--no-emulation", "--tor-hosts", 384, "--collectors", 2)
+    assert stale_after_ms(tmp_path / "c") > 100
+
+
 def test_the_budget_that_a_refusal_names_suits_every_role(init):
     for name, layout in ("direct", ["--collectors", 2]), ("far", ["--gateways", 2]):
         options = ["--no-emulation", "--tor-hosts", 64, *layout, "--packet-budget"]

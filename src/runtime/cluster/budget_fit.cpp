@@ -32,9 +32,14 @@ bool peers_seem_alive(const Fabric& fabric, const PacketBudget& budget) {
 std::optional<BudgetShortfall> shortfall_of_any_role(const Fabric& fabric, PacketBudget budget) {
   const std::optional<BudgetShortfall> of_leader = shortfall_of(fabric, budget.per_second);
   if (peers_seem_alive(fabric, budget)) return of_leader;
+  // Hosts are more patient with their collectors once rows may grow older.
+  Fabric patient = fabric;
+  std::optional<Duration> enough = of_leader ? of_leader->stale_after : std::nullopt;
+  patient.control.stale_after = enough.value_or(fabric.control.stale_after);
+  if (!peers_seem_alive(patient, budget)) enough.reset();
   if (of_leader) budget.per_second = of_leader->needed;
   while (!peers_seem_alive(fabric, budget)) budget.per_second += 1 + (budget.per_second / 100);
-  return BudgetShortfall{budget.per_second};
+  return BudgetShortfall{budget.per_second, enough};
 }
 
 std::string explain_shortfall(const BudgetShortfall& shortfall, const Fabric& fabric,
