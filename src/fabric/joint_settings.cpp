@@ -25,6 +25,11 @@ std::string_view clashing_keys(const JointSettings& leading, const JointSettings
     return "quiet_after_ms";
   if (others.report_period > std::max(leading.report_period, leading.stale_after / 2))
     return "report_period_us and stale_after_ms";
+  // Nor must a host that is idle, and so reports less often, seem stale all the time.
+  const ControlSettings theirs{.report_period = others.report_period,
+                               .stale_after = others.stale_after,
+                               .quiet_after = others.quiet_after};
+  if (theirs.idle_report_period() >= leading.stale_after) return "stale_after_ms";
   // A one-way switch can light both halves of a duplex circuit, but a duplex switch cannot light one alone.
   if (others.duplex && !leading.duplex) return "duplex";
   return others.wiring == leading.wiring ? "" : "ports, cabling, [static] or [rotor]";

@@ -17,6 +17,7 @@ struct Overflow {
   [[nodiscard]] bool well_formed() const {
     return queued >= Bytes() && queued <= kMostQueued && age >= Duration();
   }
+  friend bool operator==(const Overflow&, const Overflow&) = default;
 };
 
 }  // namespace heliostat

@@ -71,6 +71,16 @@ struct HostAge {
   [[nodiscard]] bool well_formed() const { return age >= 0s && age <= 24h; }
 };
 
+// The age of a host whose boot, progress and overflow are as in its last HostAge to that replica.
+struct AgeRenewal {
+  HostId host;
+  std::uint64_t sequence = 0;  // These two are of its newest report.
+  Time sent_at;
+  Duration age{};
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(sent_at) && age >= 0s && age <= 24h; }
+};
+
 // Collector to replica: the rows that have changed since its last update to that replica.
 struct DemandUpdate {
   Incarnation collector;
@@ -80,7 +90,10 @@ struct DemandUpdate {
   // The newest report of each host that has a change here, in rising order of host. The changes are of that
   // boot.
   std::vector<HostStamp> stamps;
-  std::vector<HostAge> ages;  // Of every host that reports to the collector; sent once a period.
+  // Once a period, or twice for the leader, these two name the hosts that have reported since. A whole update
+  // has a HostAge for every host that is not stale. See host_ages.h.
+  std::vector<HostAge> ages;
+  std::vector<AgeRenewal> renewals;
   Time sent_at;               // By the collector's clock.
   std::optional<Time> dated;  // The same by the replica's.
   Duration distance{};        // From the collector's hosts to it.

@@ -128,6 +128,68 @@ TEST(Reporter, DoesNotGoRoundCollectorsThatAreAllSlow) {
   EXPECT_EQ(called.size(), 2);
 }
 
+// A host with no traffic, whose collector answers each report until it is silenced.
+class IdleHost {
+ public:
+  explicit IdleHost(Duration stale_after) : site_(fabric_with(stale_after), {8, 2, 2}) { run(10s); }
+
+  // Returns when each report with rows was sent, and to which collector.
+  std::vector<std::pair<Time, NodeId>> run(Duration span, bool answers = true) {
+    std::vector<std::pair<Time, NodeId>> sent;
+    for (const Time end = driver.now + span; driver.now < end; driver.wait(1ms)) {
+      for (const Envelope& each : std::exchange(driver.out.messages, {})) {
+        const auto* reports = std::get_if<Reports>(&each.message);
+        if (reports == nullptr || reports->rows.empty() || each.peer.role != Role::kCollector) continue;
+        sent.emplace_back(reports->stamp.sent_at, each.peer);
+        if (answers) driver.deliver(each.peer, ReportsHeard{});
+      }
+    }
+    return sent;
+  }
+
+ private:
+  static Fabric fabric_with(Duration stale_after) {
+    Fabric fabric = tiny_fabric();
+    fabric.control.stale_after = stale_after;
+    return fabric;
+  }
+
+  Site site_;
+
+ public:
+  Driver driver{make_tor_host(site_, HostId(0), {kStart, Incarnation(1)})};
+};
+
+TEST(Reporter, AnIdleHostReportsLessOftenAsFarAsItsRowsStayFresh) {
+  for (const auto& [stale_after, gap] : {std::pair{40ms, 10ms}, {60ms, 20ms}, {100ms, 30ms}, {400ms, 30ms}}) {
+    const auto sent = IdleHost(stale_after).run(1s);
+    ASSERT_GT(sent.size(), 1);
+    for (std::size_t i = 1; i < sent.size(); ++i) EXPECT_EQ(sent[i].first - sent[i - 1].first, gap);
+  }
+}
+
+TEST(Reporter, AnIdleHostLeavesASilentCollectorBeforeItsRowsAreStale) {
+  for (const Duration stale_after : {40ms, 60ms, 90ms, 100ms}) {
+    IdleHost host(stale_after);
+    const Time answered = host.run(1s).back().first;
+    const auto sent = host.run(1s, false);
+    const auto moved = std::ranges::find(sent, NodeId{Role::kCollector, 1}, &std::pair<Time, NodeId>::second);
+    ASSERT_NE(moved, sent.end());
+    EXPECT_LE(moved->first - answered, stale_after);
+  }
+}
+
+TEST(Reporter, AHostThatWasIdleTellsOfLightTrafficInEveryPeriod) {
+  IdleHost host(100ms);
+  host.driver.deliver(kFeeder, IngressRequest{IngressHello{.feed = 1, .asked_at = host.driver.now}});
+  ArrivalBatch batch{
+      .feed = 1, .host = Incarnation(1), .sequence = 1, .trace_start = host.driver.now, .read_at = 1ms};
+  batch.edges.push_back({TorId(0), TorId(6), 0s, gbps(30)});
+  host.driver.deliver(kFeeder, IngressRequest{std::move(batch)});
+  host.run(20ms);
+  EXPECT_GE(host.run(60ms).size(), 6);
+}
+
 TEST(Reporter, MakesANewCollectorPassOnEveryRow) {
   BusyHost host(0);
   const std::uint64_t last = take_sent<Reports>(host.driver.out, kOwnCollector).back().stamp.sequence;

@@ -19,6 +19,11 @@ Duration longest_pause(const Layout& layout) {
                   1, static_cast<std::int64_t>(layout.hosts / layout.collectors / kHandshakesPerSecond));
 }
 
+bool has_traffic(const DemandRows& rows) {
+  return !rows.pairs.empty() ||
+         std::ranges::any_of(rows.heads, [](const auto& head) { return head.remainder != ShortRate(); });
+}
+
 }  // namespace
 
 Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter,
@@ -153,6 +158,7 @@ Time Reporter::advance(Time now, Outbox& out) {
 }
 
 void Reporter::report_changes(Time now, Outbox& out) {
+  idle_.reset();
   Reports reports{.urgent = true, .copied = leader_ && (always_to_leader_ || meter_.in_burst())};
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
@@ -174,6 +180,9 @@ void Reporter::report_periodic(Time now, Outbox& out) {
       reports.rows.add(meter_.row(now, tors[static_cast<std::ptrdiff_t>(i)], queues_).view());
     }
   }
+  slice_due_ = slices_.next_after(now);
+  reports.progress = progress();
+  if (may_keep_back(now, reports)) return;
   // While its collector is late, the leader would otherwise find the host stale.
   const bool unheard = !connected_ || unanswered_ >= 2 * control_.report_period;
   reports.copied = unheard && leader_;
@@ -184,7 +193,20 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   const Duration borne =
       now < moved_at_ + kCalmAfter ? std::max(patience(control_), 2 * trip_) : longest_silence(control_);
   if (connected_ && unanswered_ >= borne) give_up_at_ = now;
-  slice_due_ = slices_.next_after(now);
+}
+
+// A report that only repeats that the host is idle need not go in every period. Reports do while the
+// collector owes an answer or is new, since that is how the host finds out that it has failed.
+bool Reporter::may_keep_back(Time now, const Reports& reports) {
+  const bool is_idle = slices_.count() == 1 && !has_traffic(reports.rows) &&
+                       std::ranges::none_of(reports.rows.heads, &DemandRows::Head::congested);
+  const std::optional<Idle> before = std::exchange(
+      idle_, is_idle ? std::optional(Idle{reports.progress, queues_.overflow()}) : std::nullopt);
+  const bool is_settled = connected_ && unanswered_ == 0s && now >= moved_at_ + kCalmAfter && held_.empty();
+  if (is_idle && idle_ == before && is_settled && now < idle_report_at_) return true;
+  const Duration period = control_.idle_report_period();
+  idle_report_at_ = next_multiple(now, period, control_.report_period * host_.value % period);
+  return false;
 }
 
 std::optional<OrderProgress> Reporter::progress() {
@@ -210,11 +232,9 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   reports.told_others = told_others_;
   reports.overflow = queues_.overflow();
   reports.overflow.queued = std::clamp(reports.overflow.queued, Bytes(), Overflow::kMostQueued);
-  has_sent_ =
-      has_sent_ || !reports.rows.pairs.empty() ||
-      std::ranges::any_of(reports.rows.heads, [](const auto& head) { return head.remainder != ShortRate(); });
+  has_sent_ = has_sent_ || has_traffic(reports.rows);
   reports.overflow.has_sent = has_sent_;
-  if (!reports.urgent) reports.progress = progress();
+  if (reports.rows.empty()) reports.progress = progress();
   if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;

@@ -8,8 +8,8 @@
 
 namespace heliostat {
 
-// Sends a host's demand rows to a collector, each period and whenever a need changes, and moves to another
-// collector when its own fails, or has lost the leader and the other has not.
+// Sends a host's demand rows to a collector, each period and whenever a need changes. An idle host reports
+// less often. It moves to another collector when its own fails, or has lost the leader and the other has not.
 class Reporter {
  public:
   // The arguments outlive this.
@@ -33,6 +33,14 @@ class Reporter {
     Time found_at;
   };
 
+  // All that a report of a host with no traffic tells.
+  struct Idle {
+    std::optional<OrderProgress> progress;
+    Overflow overflow;
+
+    friend bool operator==(const Idle&, const Idle&) = default;
+  };
+
   void set_in_rounds(bool in_rounds);
   void consider_leaving(Time now, bool cut_off);
   void probe(Time now, Outbox& out);
@@ -40,6 +48,7 @@ class Reporter {
   [[nodiscard]] std::uint32_t next_collector() const;
   void move_to(Time now, std::uint32_t collector);
   void report_periodic(Time now, Outbox& out);
+  bool may_keep_back(Time now, const Reports& reports);
   void report_changes(Time now, Outbox& out);
   std::optional<OrderProgress> progress();
   void send_held(Outbox& out);
@@ -62,8 +71,10 @@ class Reporter {
   std::vector<PeerClock> clocks_;    // By collector.
   ReportStamp stamp_;
   std::uint64_t told_others_ = 0;
-  bool has_sent_ = false;      // As in Overflow.
-  std::vector<Reports> held_;  // Sent to the leader, and not yet to the collector.
+  bool has_sent_ = false;           // As in Overflow.
+  std::vector<Reports> held_;       // Sent to the leader, and not yet to the collector.
+  std::optional<Idle> idle_;        // If the last report to its collector was so.
+  Time idle_report_at_ = kLongAgo;  // Another that tells the same waits until then.
   std::size_t next_slice_ = 0;
   Time slice_due_;
   Time changes_due_ = kLongAgo;

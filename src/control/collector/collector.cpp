@@ -7,6 +7,7 @@
 #include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
 #include "protocol/held_keyring.h"
+#include "protocol/host_ages.h"
 #include "protocol/row_life.h"
 
 namespace heliostat {
@@ -87,7 +88,6 @@ class Collector final : public Node {
 
   struct Host {
     ReportStamp stamp;
-    Time heard_at = kLongAgo;
     Time answered_at = kLongAgo;
     std::optional<OrderProgress> progress;
     Overflow overflow;
@@ -95,10 +95,12 @@ class Collector final : public Node {
 
   // What one replica has yet to be sent.
   struct Feed {
-    explicit Feed(std::size_t tors) : unsent(tors) {}
+    explicit Feed(const Layout& layout) : unsent(layout.tors), reported(layout.hosts) {}
     [[nodiscard]] Time due() const { return leading && awaited ? std::min(changes_due, ages_due) : ages_due; }
 
     UnsentRows unsent;
+    WorkList<HostId> reported;  // Since their ages were last sent.
+    AgeWriter ages;
     bool leading = false;
     bool whole = false;
     bool awaited = false;  // The leader has not had some of the changed rows from their hosts.
@@ -119,12 +121,12 @@ class Collector final : public Node {
     } else if (reports.told_others > host.stamp.sequence) {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor].refresh_at = kLongAgo;
     }
+    for (auto& [replica, feed] : feeds_) feed.reported.add(id);
     host.stamp = reports.stamp;
     host.overflow = reports.overflow;
     if (!reports.urgent || !same_boot) host.progress = reports.progress;
     const Time measured_at = time_sent(now, reports.dated);
     if (reports.dated) distance_.note(now, now - measured_at);
-    if (!reports.rows.empty()) host.heard_at = std::max(host.heard_at, measured_at);
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
       const bool useless = cut_off(now, !reports.rows.empty()) || now > measured_at + row_life_;
@@ -218,7 +220,7 @@ class Collector final : public Node {
       orders_given_after_ = interest.clock ? interest.clock->echo.value_or(kLongAgo) : kLongAgo;
     }
     if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
-    const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
+    const auto [entry, is_new] = feeds_.try_emplace(replica, site_.layout);
     Feed& feed = entry->second;
     feed.asked_at = now;
     if (interest.clock) feed.clock.take(now, *interest.clock);
@@ -227,7 +229,9 @@ class Collector final : public Node {
     feed.whole = true;
     feed.ages_due = now;
     for (const TorId tor : rows_.ids()) {
-      if (is_fresh(now, rows_[tor])) feed.unsent.add_whole(tor);
+      if (!is_fresh(now, rows_[tor])) continue;
+      feed.unsent.add_whole(tor);
+      feed.reported.add(site_.layout.host_of(tor));
     }
   }
 
@@ -262,7 +266,10 @@ class Collector final : public Node {
     });
     if (std::exchange(feed.awaited, false)) feed.changes_due = now + pause_;
     if (now >= feed.ages_due) {
-      update.ages = ages(now);
+      if (update.whole) feed.ages.forget();
+      feed.reported.drain([&](HostId host) {
+        if (const std::optional<HostAge> age = age_of(now, host)) feed.ages.write(*age, update);
+      });
       // The standbys take turns, or their updates together would hold up the leader's.
       const Duration period = control_.report_period;
       feed.ages_due = feed.leading ? next_multiple(now, period / 2)
@@ -279,16 +286,12 @@ class Collector final : public Node {
     return stamps;
   }
 
-  [[nodiscard]] std::vector<HostAge> ages(Time now) const {
-    std::vector<HostAge> all;
-    for (const HostId host : hosts_.ids()) {
-      if (now > hosts_[host].heard_at + stale_after()) continue;
-      Time oldest = now;
-      for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, rows_[tor].heard_at);
-      if (now <= oldest + stale_after())
-        all.push_back({host, hosts_[host].stamp, now - oldest, hosts_[host].progress, hosts_[host].overflow});
-    }
-    return all;
+  // Empty if any of its rows is stale.
+  [[nodiscard]] std::optional<HostAge> age_of(Time now, HostId id) const {
+    Time oldest = now;
+    for (const TorId tor : site_.layout.tors_of(id)) oldest = std::min(oldest, rows_[tor].heard_at);
+    if (now > oldest + stale_after()) return std::nullopt;
+    return HostAge{id, hosts_[id].stamp, now - oldest, hosts_[id].progress, hosts_[id].overflow};
   }
 
   [[nodiscard]] DemandView fresh_rows(Time now) const {

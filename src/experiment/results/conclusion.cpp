@@ -104,9 +104,9 @@ Json describe_control(const Experiment& experiment, Observations& observed) {
   return control;
 }
 
-// Faults would explain it, and a short trace spans too few rounds of reports to tell.
+// Faults would explain it, and a short trace spans too few rounds of reports to tell. Any host may be idle.
 bool lacks_reports(const Experiment& experiment, const ControlTally& control) {
-  const Duration period = experiment.fabric.control.report_period;
+  const Duration period = experiment.fabric.control.idle_report_period();
   if (!experiment.faults.empty() || experiment.trace.length() < 50 * period) return false;
   const std::size_t installed = experiment.fabric.tors - absent_tors_of(experiment.fabric).parts.size();
   const auto due = mul_div(static_cast<std::int64_t>(installed), Duration(1s).count(), period.count());

@@ -53,7 +53,7 @@ Duration cut_unit(const Site& site) {
   const Fabric& fabric = site.fabric;
   Duration unit = kUsualCutUnit;
   for (const Duration period :
-       {fabric.control.report_period, fabric.data_plane.longest_step(), fabric.data_plane.frame_period,
+       {fabric.control.idle_report_period(), fabric.data_plane.longest_step(), fabric.data_plane.frame_period,
         fabric.planner.plans_in_rounds() ? fabric.planner.blackout_period : kIdleSweepPeriod,
         fabric.control.heartbeat() / 2, rotor_cycle(site)}) {
     if (period == 0s) continue;

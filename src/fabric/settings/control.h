@@ -20,6 +20,12 @@ struct ControlSettings {
   [[nodiscard]] Duration lease_at_switch() const { return honoured(lease); }
   // The longest that either end of a link session, or of the leader's link to a switch, stays silent.
   [[nodiscard]] Duration heartbeat() const { return std::min(lease, quiet_after) / 4; }
+  // The time between the reports of a host that has no traffic and no news. Two may be lost before it is
+  // stale, or misses the answers that they draw.
+  [[nodiscard]] Duration idle_report_period() const {
+    return report_period *
+           std::clamp<std::int64_t>(std::min(stale_after, quiet_after) / (3 * report_period), 1, 3);
+  }
 
   static void keys(auto& self, auto& key) {
     key("report_period_us", self.report_period, 500us, 10s, "Time between a ToR's periodic reports");

@@ -41,9 +41,10 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   if (update.dated) distance_.note(now, now - source.heard_at + update.distance);
   if (update.whole) source.owes_rows = false;
 
-  for (const HostAge& report : update.ages) choose_boot(now, report);
+  const std::vector<HostAge>& ages = source.ages.read(update, source.has_gap);
+  for (const HostAge& report : ages) choose_boot(now, report);
   if (update.whole) {
-    for (const HostAge& report : update.ages) {
+    for (const HostAge& report : ages) {
       Host& host = hosts_[report.host];
       if (report.stamp.incarnation == host.vouched.incarnation && report.stamp.sequence >= host.missed)
         host.missed = 0;
@@ -53,7 +54,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   changed_.drain([&](TorId tor) { news_.push_back(rows_[tor].row.view()); });
   tell_planner(now);
   if (source.has_gap) return;  // The ages speak of rows that we may not have.
-  for (const HostAge& report : update.ages) take_age(now, source.heard_at, report, source);
+  for (const HostAge& report : ages) take_age(now, source.heard_at, report, source);
   tell_planner(now);
 }
 
@@ -322,7 +323,7 @@ void DemandTable::find_stale(Time now, const SwitchesOn& switches) {
     if (!leading_ || hosts_[host].rows_from == kLongAgo) continue;
     const std::size_t tors = site_.layout.tors_of(host).size();
     row_ages_.sampled += tors;
-    if (age >= 3 * control_.report_period) row_ages_.over_three_periods += tors;
+    if (age >= late_after()) row_ages_.over_three_periods += tors;
   }
 }
 
@@ -442,7 +443,7 @@ void DemandTable::describe(Time now, ControllerStatus& status) const {
       status.missing_hosts.push_back(host);
     } else if (hosts_[host].stale) {
       status.stale_hosts.push_back(host);
-    } else if (now - hosts_[host].rows_from >= 3 * control_.report_period) {
+    } else if (now - hosts_[host].rows_from >= late_after()) {
       status.slow_hosts.push_back(host);
     }
   }

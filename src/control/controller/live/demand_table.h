@@ -4,6 +4,7 @@
 #include "control/forecast/forecasts.h"
 #include "control/forecast/standing_guesses.h"
 #include "control/planner/planner.h"
+#include "protocol/host_ages.h"
 #include "protocol/node.h"
 #include "protocol/row_life.h"
 
@@ -136,6 +137,7 @@ class DemandTable {
     std::optional<Time> sent_at;  // Of its last update, by its clock.
     Time heard_at = kLongAgo;     // The same by ours, at the earliest.
     Time asked_at = kLongAgo;
+    AgeReader ages;
   };
 
   [[nodiscard]] Forecaster::RowReader reader() const {
@@ -143,6 +145,10 @@ class DemandTable {
   }
   // Where every collector is far away, rows that are no later than that are as fresh as any can be.
   [[nodiscard]] Duration stale_after() const { return row_life_ + distance_.get(); }
+  // A row of this age is two periods overdue, even if its host is idle.
+  [[nodiscard]] Duration late_after() const {
+    return control_.idle_report_period() + 2 * control_.report_period;
+  }
   bool take_changes(const DemandUpdate& update);
   bool is_newest(ReportStamp stamp, TorId tor);
   bool keep_row(ReportStamp stamp, const RowView& row);
