@@ -197,10 +197,12 @@ TEST_F(TwoWayPorts, NoDirectionIsLitInVainHoweverSettingsAndNewsInterleave) {
   start();
   for (int round = 0; round < 400 && !HasFatalFailure(); ++round) {
     std::vector<int> order;
-    for (int tor = 0; tor < kTors; ++tor) order.insert(order.begin() + random_.below(tor + 1), tor);
+    for (int tor = 0; tor < kTors; ++tor)
+      order.insert(order.begin() + static_cast<int>(random_.below(tor + 1)), tor);
     std::vector<std::pair<int, int>> settings;
     for (int place = 0; place < kTors; ++place)
-      settings.emplace(settings.begin() + random_.below(place + 1), order[place], order[place ^ 1]);
+      settings.emplace(settings.begin() + static_cast<int>(random_.below(place + 1)), order[place],
+                       order[place ^ 1]);
     for (const auto& [src, dst] : settings) {
       for (const auto& [rival, its] : std::map(wanted_)) {
         if (rival != src && its == dst) want(rival, kNobody);
