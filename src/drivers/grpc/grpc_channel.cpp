@@ -63,17 +63,14 @@ void GrpcChannel::place_calls() {
         links_, [](const Link& link) { return link.connection && link.connection->has_room(); });
     if (roomy != links_.end()) {
       send(id, calls_.at(id), *roomy);
-    } else if (std::ranges::any_of(links_, &Link::opening) || links_.size() == kMostLinks) {
-      return;
-    } else if (const GrpcConnection* full = open_connection(); full != nullptr && full->most_streams() == 0) {
-      return;  // Another connection would have no room either.
-    } else if (clock_now() >= dial_from_) {
-      return dial();
-    } else if (full != nullptr) {
-      return alarm_.ring_by(dial_from_);
-    } else {
-      end(id, std::unexpected(dial_error_));
+      continue;
     }
+    if (std::ranges::any_of(links_, &Link::opening) || links_.size() == kMostLinks) return;
+    const GrpcConnection* full = open_connection();
+    if (full != nullptr && full->most_streams() == 0) return;  // Another would have no room either.
+    if (clock_now() >= dial_from_) return dial();
+    if (full != nullptr) return alarm_.ring_by(dial_from_);
+    end(id, std::unexpected(dial_error_));
   }
 }
 
