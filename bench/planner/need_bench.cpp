@@ -190,11 +190,11 @@ class TimedPlanner {
 
   void take(News news) {
     if (!foresees_) return tick(news);
-    timed([&] { planner_->set_expected(now_, news.started); });
+    timed([&] { planner_->observe(seen::Expected{news.started}); });
     ahead_.push_back(std::move(news));
     tick(ahead_.front());
     for (Expectation& guess : ahead_.front().started) guess.circuits = 0;
-    timed([&] { planner_->set_expected(now_, ahead_.front().started); });
+    timed([&] { planner_->observe(seen::Expected{ahead_.front().started}); });
     ahead_.pop_front();
   }
 
@@ -215,7 +215,7 @@ class TimedPlanner {
     Duration until_staged{};
     timed([&] {
       for (; !lighting_.empty() && lighting_.front().first <= now_; lighting_.pop_front())
-        planner_->lit(lighting_.front().second);
+        planner_->observe(seen::Lit{lighting_.front().second});
     });
     std::span left(views);
     for (Time next = now_; next <= now_ || !left.empty();) {

@@ -43,7 +43,7 @@ class Leader {
     for (const Change& change : plan_.stage.changes) {
       if (change.dst != kNoTor) lit_.push_back({change.spine, change.src, change.dst});
     }
-    planner_->lit(lit_);
+    planner_->observe(seen::Lit{lit_});
     feed(rows);
     plan_ = planner_->plan(now_);
     work_ += plan_.work;

@@ -33,6 +33,16 @@ constexpr std::size_t kBytesATor = 3072;
 // Building the next planner would get in the way of the one that has just started.
 constexpr Duration kNextBuiltAfter = 200ms;
 
+// How many changes count as left until the planner has read the claim, and can tell.
+std::size_t orders_in(const ClaimChange& change) {
+  if (const auto* pins = std::get_if<claimed::Pins>(&change)) return pins->pins.size();
+  if (const auto* target = std::get_if<claimed::Target>(&change)) return target->changes.size();
+  return std::holds_alternative<claimed::Paused>(change) || std::holds_alternative<claimed::Drains>(change) ||
+                 std::holds_alternative<claimed::Withdrawn>(change)
+             ? 1
+             : 0;
+}
+
 // A planner, its thread, and what passes between that and the caller's. Calls that Planner has too mean the
 // same.
 class PlannerThread {
@@ -70,18 +80,19 @@ class PlannerThread {
   }
 
   // Some come when the machine is in trouble. Waiting for the planner then would cost the leader its term.
-  void add_input(auto set, auto... arguments) {
+  void observe(Observation observation) {
     add_news([&] {
-      news_.add([set, ... kept = std::move(arguments)](Planner& planner) { (planner.*set)(kept...); });
+      news_.add(
+          [kept = std::move(observation)](Planner& planner) mutable { planner.observe(std::move(kept)); });
     });
   }
 
-  // Each counts as left until the planner has read it, and can tell.
-  void add_orders(std::size_t count, auto set, auto... arguments) {
+  void claim(ClaimChange change) {
+    const std::size_t count = orders_in(change);
     add_news([&] {
       unread_orders_ += count;
-      news_.add([this, count, set, ... kept = std::move(arguments)](Planner& planner) {
-        (planner.*set)(kept...);
+      news_.add([this, count, kept = std::move(change)](Planner& planner) mutable {
+        planner.claim(std::move(kept));
         read_orders_ += count;
       });
     });
@@ -89,18 +100,6 @@ class PlannerThread {
 
   void set_demand(Time now, std::span<const RowView> rows) {
     add_news([&] { news_.add(now, rows); });
-  }
-  [[nodiscard]] Sparing sparing() const {
-    const std::lock_guard lock(mutex_);
-    return sparing_;
-  }
-  [[nodiscard]] Rests rests() const {
-    const std::lock_guard lock(mutex_);
-    return rests_;
-  }
-  [[nodiscard]] HeldChanges held() const {
-    const std::lock_guard lock(mutex_);
-    return held_;
   }
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) {
     if (!has_answer(src, dst)) return Interruption(*this)->explain(now, src, dst);
@@ -121,13 +120,12 @@ class PlannerThread {
     return false;
   }
 
-  [[nodiscard]] std::size_t target_left() const {
+  [[nodiscard]] Progress progress() const {
     const std::lock_guard lock(mutex_);
-    return unread_orders_ + target_left_ + stages_for_targets_;
-  }
-  [[nodiscard]] bool holds_earlier_moves() const {
-    const std::lock_guard lock(mutex_);
-    return earlier_moves_ || unread_orders_ + stages_for_targets_ > 0;
+    Progress progress = progress_;
+    progress.target_left += unread_orders_ + stages_for_targets_;
+    progress.holds_earlier_moves |= unread_orders_ + stages_for_targets_ > 0;
+    return progress;
   }
 
   Plan plan(Time now) {
@@ -181,7 +179,7 @@ class PlannerThread {
       owner.changed_.wait(lock_, [&] { return !owner.busy_; });
       owner.taken_.move_into(*owner.planner_);
       owner.news_.move_into(*owner.planner_);
-      owner.count_targets();
+      owner.take_progress();
     }
     Interruption(const Interruption&) = delete;
     Interruption& operator=(const Interruption&) = delete;
@@ -210,12 +208,17 @@ class PlannerThread {
   }
 
   // Any stage that has not been returned yet may carry a change that the planner counts as done. Returns
-  // whether the count may have changed.
-  bool count_targets() {
-    if (read_orders_ == 0 && target_left_ == 0 && !earlier_moves_) return false;
-    earlier_moves_ = planner_->holds_earlier_moves();
+  // whether the caller should look at the progress.
+  bool take_progress() {
+    const bool had_targets = read_orders_ > 0 || progress_.target_left > 0 || progress_.holds_earlier_moves;
+    const Rests rests = progress_.rests;
+    progress_ = planner_->progress();
+    if (!had_targets) {
+      progress_.target_left = 0;
+      progress_.holds_earlier_moves = false;
+      return progress_.rests != rests;
+    }
     unread_orders_ -= std::exchange(read_orders_, 0);
-    target_left_ = planner_->target_left();
     stages_for_targets_ = stages_.size();
     return true;
   }
@@ -277,7 +280,6 @@ class PlannerThread {
 
       lock.lock();
       busy_ = false;
-      sparing_ = planner_->sparing();
       overloaded_ = plan.overloaded || keeps_rows_waiting(ended) || taken_.rows() > 0 ||
                     stages_.size() + 1 >= kMostStagesAhead;
       plan.overloaded = overloaded_;
@@ -285,12 +287,10 @@ class PlannerThread {
       const Time next = next_ = plan.next;
       if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
-      held_ = planner_->held();
-      const bool new_rests = std::exchange(rests_, planner_->rests()) != planner_->rests();
-      const bool counted_targets = count_targets();
+      const bool has_progress = take_progress();
       lock.unlock();
       changed_.notify_all();
-      if (active || next > now || counted_targets || new_rests) wake_();
+      if (active || next > now || has_progress) wake_();
       home.review(now);
       if (!active || !linger.until([&] { return asked_ && lock.try_lock(); }, kLinger)) lock.lock();
     }
@@ -319,12 +319,8 @@ class PlannerThread {
   bool stopping_ = false;
   std::deque<Plan> stages_;
   std::size_t unread_orders_ = 0;
-  std::size_t target_left_ = 0;
   std::size_t stages_for_targets_ = 0;
-  bool earlier_moves_ = false;
-  HeldChanges held_ = std::make_shared<const std::vector<HeldChange>>();
-  Sparing sparing_;
-  Rests rests_;
+  Progress progress_{.held = std::make_shared<const std::vector<HeldChange>>()};
   std::jthread thread_;
 };
 
@@ -355,94 +351,18 @@ class ThreadedPlanner final : public Planner {
   ~ThreadedPlanner() override { retired_->add(std::move(thread_)); }
 
   void set_demand(Time now, std::span<const RowView> rows) override { thread_->set_demand(now, rows); }
-  void set_expected(Time now, std::span<const Expectation> guesses) override {
-    thread_->add_input(&Planner::set_expected, now, std::vector(guesses.begin(), guesses.end()));
-  }
-  void lit(std::span<const Circuit> circuits) override {
-    if (!circuits.empty()) thread_->add_input(&Planner::lit, std::vector(circuits.begin(), circuits.end()));
-  }
-  void set_stale(TorId tor, bool stale) override { thread_->add_input(&Planner::set_stale, tor, stale); }
-  void set_gone(Time now, TorId tor) override { thread_->add_input(&Planner::set_gone, now, tor); }
-  void set_usable(SpineId spine, bool usable) override {
-    thread_->add_input(&Planner::set_usable, spine, usable);
-  }
-  void set_faults(const LinkFaults& faults) override { thread_->add_input(&Planner::set_faults, faults); }
-  void recall_peaks(const DemandPeaks& peaks) override { thread_->add_input(&Planner::recall_peaks, peaks); }
-  void set_unreached(SpineId spine, std::vector<TorId> tors) override {
-    thread_->add_input(&Planner::set_unreached, spine, std::move(tors));
-  }
-  void set_stalled(SpineId spine, bool stalled) override {
-    thread_->add_input(&Planner::set_stalled, spine, stalled);
-  }
-  void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
-    thread_->add_input(&Planner::set_stuck, now, circuit, stuck);
-  }
-  void set_failed(SpineId spine, SwitchPort port, bool failed) override {
-    thread_->add_input(&Planner::set_failed, spine, port, failed);
-  }
-  void set_failed_fibres(BundleId bundle, std::size_t fibres) override {
-    thread_->add_input(&Planner::set_failed_fibres, bundle, fibres);
-  }
-
-  void set_paused(bool paused) override {
-    if (std::exchange(paused_, paused) != paused) thread_->add_orders(1, &Planner::set_paused, paused);
-  }
-  void set_pins(Time now, std::span<const Circuit> pins) override {
-    thread_->add_orders(pins.size(), &Planner::set_pins, now, std::vector(pins.begin(), pins.end()));
-  }
-  void set_swaps(const std::vector<PinSwap>& swaps) override {
-    thread_->add_input(&Planner::set_swaps, swaps);
-  }
-  void set_drained(Time now, const DrainSet& drains) override {
-    thread_->add_orders(1, &Planner::set_drained, now, drains);
-  }
-  void set_room_waits(Time now, std::uint64_t orders_count, const RoomWaits& waits) override {
-    thread_->add_input(&Planner::set_room_waits, now, orders_count, waits);
-  }
-  void set_restarting(Time now, std::optional<SpineId> spine) override {
-    thread_->add_input(&Planner::set_restarting, now, spine);
-  }
-  void add_target(Time now, std::span<const Change> changes) override {
-    thread_->add_orders(changes.size(), &Planner::add_target, now,
-                        std::vector(changes.begin(), changes.end()));
-  }
-  void begin_targets(std::span<const Circuit> earlier) override {
-    thread_->add_input(&Planner::begin_targets, std::vector(earlier.begin(), earlier.end()));
-  }
-  void withdraw_target(std::span<const Change> changes) override {
-    thread_->add_orders(1, &Planner::withdraw_target, std::vector(changes.begin(), changes.end()));
-  }
-  void force(std::span<const Circuit> circuits) override {
-    thread_->add_input(&Planner::force, std::vector(circuits.begin(), circuits.end()));
-  }
-  void skip_trial(Time now, std::span<const Circuit> circuits) override {
-    thread_->add_input(&Planner::skip_trial, now, std::vector(circuits.begin(), circuits.end()));
-  }
-  void enable_trials(bool sees_all_drops) override {
-    thread_->add_input(&Planner::enable_trials, sees_all_drops);
-  }
-  void set_trial_news(Time now, const TrialNews& news) override {
-    thread_->add_input(&Planner::set_trial_news, now, news);
-  }
-  void follow(Time now, std::span<const Change> changes) override {
-    thread_->add_input(&Planner::follow, now, std::vector(changes.begin(), changes.end()));
-  }
-
-  [[nodiscard]] Sparing sparing() const override { return thread_->sparing(); }
-  [[nodiscard]] HeldChanges held() const override { return thread_->held(); }
-  [[nodiscard]] Rests rests() const override { return thread_->rests(); }
+  void observe(Observation observation) override { thread_->observe(std::move(observation)); }
+  void claim(ClaimChange change) override { thread_->claim(std::move(change)); }
+  [[nodiscard]] Progress progress() const override { return thread_->progress(); }
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
     return thread_->explain(now, src, dst);
   }
   bool can_explain(Time now, TorId src, TorId dst) override { return thread_->can_explain(now, src, dst); }
-  [[nodiscard]] std::size_t target_left() const override { return thread_->target_left(); }
-  [[nodiscard]] bool holds_earlier_moves() const override { return thread_->holds_earlier_moves(); }
   Plan plan(Time now) override { return thread_->plan(now); }
 
  private:
   std::unique_ptr<PlannerThread> thread_;
   const std::shared_ptr<RetiredThreads> retired_;
-  bool paused_ = false;
 };
 
 }  // namespace

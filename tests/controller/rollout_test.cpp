@@ -21,28 +21,19 @@ class PlannedAhead final : public Planner {
   }
 
   void set_demand(Time /*now*/, std::span<const RowView> /*rows*/) override {}
-  void set_expected(Time /*now*/, std::span<const Expectation> /*guesses*/) override {}
-  void set_stale(TorId /*tor*/, bool /*stale*/) override {}
-  void set_gone(Time /*now*/, TorId /*tor*/) override {}
-  void set_usable(SpineId /*spine*/, bool /*usable*/) override {}
-  void set_unreached(SpineId /*spine*/, std::vector<TorId> /*tors*/) override {}
-  void set_stalled(SpineId /*spine*/, bool /*stalled*/) override {}
-  void lit(std::span<const Circuit> circuits) override { told_lit.insert(circuits.begin(), circuits.end()); }
-  void set_stuck(Time /*now*/, const Circuit& /*circuit*/, bool /*stuck*/) override {}
-  void set_failed(SpineId /*spine*/, SwitchPort /*port*/, bool /*failed*/) override {}
-  void set_paused(bool paused) override { paused_ = paused; }
-  void set_pins(Time /*now*/, std::span<const Circuit> /*pins*/) override {}
-  void set_drained(Time /*now*/, const DrainSet& /*drains*/) override {}
-  void add_target(Time /*now*/, std::span<const Change> changes) override {
-    EXPECT_TRUE(changes.empty() || paused_) << "a step reached the planner ahead of its pause";
+  void observe(Observation observation) override {
+    if (const auto* lit = std::get_if<seen::Lit>(&observation))
+      told_lit.insert(lit->circuits.begin(), lit->circuits.end());
   }
-  void begin_targets(std::span<const Circuit> /*earlier*/) override {}
-  void withdraw_target(std::span<const Change> /*changes*/) override {}
-  void force(std::span<const Circuit> /*circuits*/) override {}
-  [[nodiscard]] HeldChanges held() const override { return std::make_shared<std::vector<HeldChange>>(); }
-  void follow(Time /*now*/, std::span<const Change> /*changes*/) override {}
-  [[nodiscard]] std::size_t target_left() const override { return left; }
-  [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }
+  void claim(ClaimChange change) override {
+    if (const auto* pause = std::get_if<claimed::Paused>(&change)) paused_ = pause->paused;
+    const auto* target = std::get_if<claimed::Target>(&change);
+    EXPECT_TRUE(target == nullptr || target->changes.empty() || paused_)
+        << "a step reached the planner ahead of its pause";
+  }
+  [[nodiscard]] Progress progress() const override {
+    return {left, returned_ < stages_, std::make_shared<std::vector<HeldChange>>()};
+  }
   [[nodiscard]] Explanation explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
 
   std::set<Circuit> told_lit;

@@ -160,8 +160,8 @@ TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturn
     target.reserve(kTors);
     for (std::size_t src = 0; src < kTors; ++src)
       target.push_back({spine, TorId(src), TorId((src + 100 + step) % kTors)});
-    planner_->add_target(clock_now(), target);
-    plan_until([&] { return planner_->target_left() == 0; });
+    planner_->claim(claimed::Target{clock_now(), target});
+    plan_until([&] { return planner_->progress().target_left == 0; });
     ASSERT_EQ(ring_circuits(100 + step), kTors);
   }
 }
@@ -169,23 +169,23 @@ TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturn
 TEST_F(ThreadedPlannerTest, NoStageFollowsOnceTheMovesBeforeAPauseHaveBeenReturned) {
   for (std::size_t step = 1; step <= 20; ++step) {
     demand_ring(step);
-    planner_->set_paused(false);
+    planner_->claim(claimed::Paused{false});
     plan_until([&] { return ring_circuits(step) > 0; });
-    planner_->set_paused(true);
-    plan_until([&] { return !planner_->holds_earlier_moves(); });
+    planner_->claim(claimed::Paused{true});
+    plan_until([&] { return !planner_->progress().holds_earlier_moves; });
     const std::vector<Circuit> at_pause = wiring_.circuits();
     demand_ring(step + 100);
-    planner_->set_pins(clock_now(), std::span(at_pause).first(1));
-    plan_until([&] { return !planner_->holds_earlier_moves(); });
+    planner_->claim(claimed::Pins{clock_now(), {at_pause.front()}});
+    plan_until([&] { return !planner_->progress().holds_earlier_moves; });
     ASSERT_EQ(wiring_.circuits(), at_pause);
   }
 }
 
 TEST_F(ThreadedPlannerTest, AConditionTakesEffectWithoutOtherNews) {
-  planner_->set_stale(TorId(0), true);
+  planner_->observe(seen::Stale{TorId(0), true});
   demand_ring(1);
   plan_until([&] { return ring_circuits(1) == 2 * (kTors - 2); });
-  planner_->set_stale(TorId(0), false);
+  planner_->observe(seen::Stale{TorId(0), false});
   plan_until([&] { return ring_circuits(1) == 2 * kTors; });
 }
 
@@ -196,9 +196,9 @@ TEST_F(ThreadedPlannerTest, TheNextOneInheritsTheWiringAndPlansNothingUntilItIsA
   for (std::size_t rows = 0; rows < 1000; rows += kTors) demand_ring(2);
   while (!planner_->can_explain(clock_now(), TorId(0), TorId(2))) woken_.acquire();
   demand_ring(1);
-  planner_->add_target(clock_now(),
-                       std::array{Change{SpineId(fabric_.spine_count() - 1), TorId(0), TorId(5)}});
-  plan_until([&] { return planner_->target_left() == 0; });
+  planner_->claim(
+      claimed::Target{clock_now(), {Change{SpineId(fabric_.spine_count() - 1), TorId(0), TorId(5)}}});
+  plan_until([&] { return planner_->progress().target_left == 0; });
   EXPECT_EQ(ring_circuits(2), 0);
   EXPECT_EQ(ring_circuits(1), 2 * kTors);
 }
@@ -206,8 +206,8 @@ TEST_F(ThreadedPlannerTest, TheNextOneInheritsTheWiringAndPlansNothingUntilItIsA
 TEST_F(ThreadedPlannerTest, AQueuedRowDoesNotOutliveItsTorsDeath) {
   const DemandRow row{TorId(0), Rate(), fabric_.buffer, {{TorId(1), gbps(190)}}};
   planner_->set_demand(clock_now(), std::array{row.view()});
-  planner_->set_gone(clock_now(), TorId(0));
-  planner_->set_stale(TorId(0), false);
+  planner_->observe(seen::Gone{clock_now(), TorId(0)});
+  planner_->observe(seen::Stale{TorId(0), false});
   EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(1)).text,
               testing::HasSubstr("reports 0.0 Gb/s"));
 }

@@ -223,16 +223,16 @@ TEST(Adaptive, WaitsForOtherRowsBeforeEvictingABusyCircuit) {
 
 TEST(Adaptive, BuildsNothingForAStaleTorAndKeepsWhatItSendsOn) {
   Rig rig(fabric_of(8, 1), {{0, 0, 1}});
-  rig.planner().set_stale(TorId(0), true);
-  rig.planner().set_stale(TorId(5), true);
+  rig.planner().observe(seen::Stale{TorId(0), true});
+  rig.planner().observe(seen::Stale{TorId(5), true});
   rig.demand(2, 1, kBusy);
   rig.demand(4, 5, kBusy);
   rig.demand(5, 6, kBusy);
   rig.run(100ms);
   EXPECT_EQ(rig.changes(), 0);
   EXPECT_THAT(rig.explain(4, 5), HasSubstr("ToR 5 has stopped reporting"));
-  rig.planner().set_stale(TorId(0), false);
-  rig.planner().set_stale(TorId(5), false);
+  rig.planner().observe(seen::Stale{TorId(0), false});
+  rig.planner().observe(seen::Stale{TorId(5), false});
   rig.run(100us);
   EXPECT_TRUE(rig.has({0, 2, 1}) && rig.has({0, 4, 5}) && rig.has({0, 5, 6}));
 }
@@ -241,13 +241,13 @@ TEST(Adaptive, GivesAwayThePortsOfADeadTorOnceItsLeaseHasRunOut) {
   Rig rig(fabric_of(8, 1), {{0, 0, 1}, {0, 4, 0}});
   rig.demand(0, 1, kBusy);
   rig.demand(4, 0, kBusy);
-  rig.planner().set_stale(TorId(0), true);
+  rig.planner().observe(seen::Stale{TorId(0), true});
   rig.demand(2, 1, kBusy);
   rig.demand(4, 5, kBusy);
   rig.run(950ms);
   EXPECT_EQ(rig.changes(), 0);
   EXPECT_THAT(rig.explain(2, 1), HasSubstr("ToR 0 has stopped reporting, and keeps its receive port"));
-  rig.planner().set_gone(rig.now(), TorId(0));
+  rig.planner().observe(seen::Gone{rig.now(), TorId(0)});
   rig.run(5ms);
   EXPECT_TRUE(rig.has({0, 2, 1}) && rig.has({0, 4, 5}));
 }
@@ -255,8 +255,8 @@ TEST(Adaptive, GivesAwayThePortsOfADeadTorOnceItsLeaseHasRunOut) {
 TEST(Adaptive, KeepsTheCircuitsOfASilentTorThatNobodyNeeds) {
   Rig rig(fabric_of(2048, 2), {{0, 0, 1}});
   rig.demand(0, 1, kBusy);
-  rig.planner().set_stale(TorId(0), true);
-  rig.planner().set_gone(rig.now(), TorId(0));
+  rig.planner().observe(seen::Stale{TorId(0), true});
+  rig.planner().observe(seen::Gone{rig.now(), TorId(0)});
   run_among_moves(rig, 1100);
   rig.demand(2, 1, kBusy);
   rig.run(5ms);
@@ -267,9 +267,9 @@ TEST(Adaptive, KeepsTheCircuitsOfASilentTorThatNobodyNeeds) {
 TEST(Adaptive, DoesNotSayThatASilentTorReports) {
   Rig rig(fabric_of(4, 1));
   rig.demand(0, 1, kBusy);
-  rig.planner().set_stale(TorId(0), true);
+  rig.planner().observe(seen::Stale{TorId(0), true});
   EXPECT_THAT(rig.explain(0, 1), HasSubstr("ToR 0 has stopped reporting. It last reported 90.0 Gb/s"));
-  rig.planner().set_gone(rig.now(), TorId(0));
+  rig.planner().observe(seen::Gone{rig.now(), TorId(0)});
   EXPECT_THAT(rig.explain(0, 1),
               testing::AllOf(HasSubstr("ToR 0 has stopped reporting, and is taken for dead"),
                              testing::Not(HasSubstr("Gb/s"))));
@@ -278,11 +278,11 @@ TEST(Adaptive, DoesNotSayThatASilentTorReports) {
 TEST(Adaptive, ReplacesTheCircuitsOfAnUnusableSpine) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}});
   rig.demand(0, 1, kBusy);
-  rig.planner().set_usable(rig.spine(0), false);
+  rig.planner().observe(seen::Usable{rig.spine(0), false});
   rig.demand(2, 3, gbps(190));
   rig.run(20ms);
   EXPECT_TRUE(rig.has({1, 0, 1}) && rig.has({1, 2, 3}) && !rig.has({0, 2, 3}));
-  rig.planner().set_usable(rig.spine(0), true);
+  rig.planner().observe(seen::Usable{rig.spine(0), true});
   rig.run(100us);
   EXPECT_TRUE(rig.has({0, 2, 3}));
 }
@@ -293,12 +293,12 @@ TEST(Adaptive, OnAStalledSpineReplacesOnlyTheCircuitsThatHaveYetToLight) {
   rig.demand(2, 3, kBusy);
   rig.run(1ms);
   ASSERT_TRUE(rig.has({0, 2, 3}));
-  rig.planner().set_stalled(rig.spine(0), true);
+  rig.planner().observe(seen::Stalled{rig.spine(0), true});
   rig.demand(4, 5, gbps(190));
   rig.run(2ms);
   EXPECT_TRUE(rig.has({1, 2, 3}) && rig.has({1, 4, 5}));
   EXPECT_FALSE(rig.has({1, 0, 1}) || rig.has({0, 4, 5}));
-  rig.planner().set_stalled(rig.spine(0), false);
+  rig.planner().observe(seen::Stalled{rig.spine(0), false});
   rig.run(1ms);
   EXPECT_TRUE(rig.has({0, 4, 5}));
 }
@@ -307,13 +307,13 @@ TEST(Adaptive, GoesAroundAStuckCircuit) {
   Rig rig(fabric_of(4, 2));
   rig.demand(0, 1, kBusy);
   rig.run(1ms);
-  rig.planner().set_stuck(rig.now(), rig.circuit({0, 0, 1}), true);
+  rig.planner().observe(seen::Stuck{rig.circuit({0, 0, 1}), true});
   rig.run(100us);
   EXPECT_TRUE(rig.has({1, 0, 1}));
   rig.demand(2, 1, kBusy);
   rig.run(50ms);
   EXPECT_EQ(rig.circuits(2, 1), 0);
-  rig.planner().set_stuck(rig.now(), rig.circuit({0, 0, 1}), false);
+  rig.planner().observe(seen::Stuck{rig.circuit({0, 0, 1}), false});
   rig.run(1ms);
   EXPECT_EQ(rig.circuits(2, 1), 1);
   EXPECT_EQ(rig.circuits(0, 1), 1);
@@ -321,12 +321,12 @@ TEST(Adaptive, GoesAroundAStuckCircuit) {
 
 TEST(Adaptive, CatchesUpAfterAPause) {
   Rig rig(fabric_of(4, 1));
-  rig.planner().set_paused(true);
+  rig.planner().claim(claimed::Paused{true});
   rig.demand(0, 1, kBusy);
   rig.run(50ms);
   EXPECT_EQ(rig.changes(), 0);
   EXPECT_THAT(rig.explain(0, 1), HasSubstr("paused"));
-  rig.planner().set_paused(false);
+  rig.planner().claim(claimed::Paused{false});
   rig.run(100us);
   EXPECT_TRUE(rig.has({0, 0, 1}));
 }

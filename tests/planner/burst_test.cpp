@@ -113,14 +113,14 @@ TEST_F(BurstTest, ANewLeaderMovesNothing) {
 
 TEST_F(BurstTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
   const std::size_t stages_before = rig_.stages().size();
-  rig_.planner().set_paused(true);
+  rig_.planner().claim(claimed::Paused{true});
   rig_.report(rings({7, 8, 9}));
   rig_.run(100ms);
   ASSERT_EQ(rig_.stages().size(), stages_before);
 
-  rig_.planner().set_stale(TorId(50), true);
-  rig_.planner().set_usable(rig_.spine(0), false);
-  rig_.planner().set_paused(false);
+  rig_.planner().observe(seen::Stale{TorId(50), true});
+  rig_.planner().observe(seen::Usable{rig_.spine(0), false});
+  rig_.planner().claim(claimed::Paused{false});
   rig_.report(rings({10, 11, 12}));
   rig_.run(100ms);
   EXPECT_EQ(rig_.circuits(0, 10), 1);
@@ -158,13 +158,13 @@ TEST_P(BurstSeeded, OverlappingBurstsAndFaultsEndWithEveryPairServed) {
                 Rate(random.between(30'000, 220'000)));
       const std::size_t first = random.below(kBurstTors);
       rig.report(std::span(rows).subspan(first, std::min<std::size_t>(kBurstTors - first, 100)));
-      if (random.chance(0.1)) rig.planner().set_stale(TorId(link.src), true);
-      if (random.chance(0.1)) rig.planner().set_usable(rig.spine(link.spine), false);
+      if (random.chance(0.1)) rig.planner().observe(seen::Stale{TorId(link.src), true});
+      if (random.chance(0.1)) rig.planner().observe(seen::Usable{rig.spine(link.spine), false});
       if (random.chance(0.1)) rig.target({link});
       rig.run(random.between(0us, random.chance(0.1) ? 20'000us : 200us));
     }
-    rig.planner().set_stale(TorId(link.src), false);
-    rig.planner().set_usable(rig.spine(link.spine), true);
+    rig.planner().observe(seen::Stale{TorId(link.src), false});
+    rig.planner().observe(seen::Usable{rig.spine(link.spine), true});
     rig.run(300ms);
     for (const DemandRow& row : rig.rows()) {
       for (const PairDemand& pair : row.pairs) {

@@ -5,7 +5,9 @@
 namespace heliostat {
 namespace {
 
-void drain(Rig& rig, std::vector<Drain> parts) { rig.planner().set_drained(rig.now(), {std::move(parts)}); }
+void drain(Rig& rig, std::vector<Drain> parts) {
+  rig.planner().claim(claimed::Drains{rig.now(), {std::move(parts)}});
+}
 
 TEST(DrainedPorts, ThePairGetsAnotherCircuitBeforeItLosesTheOld) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}});
@@ -87,7 +89,7 @@ std::vector<Wait> waits_of(Fabric fabric, const std::vector<DemandRow>& rows, st
   drain(rig, parts);
   rig.run(200ms);
   std::vector<Wait> waits;
-  for (const HeldChange& held : *rig.planner().held()) waits.push_back(held.wait);
+  for (const HeldChange& held : *rig.planner().progress().held) waits.push_back(held.wait);
   EXPECT_EQ(waits.size(), rig.wiring().circuits().size());
   return waits;
 }
@@ -173,7 +175,7 @@ TEST(DrainedPorts, ARotorThatFlapsHoldsUpNoDrain) {
   rig.demand(0, 9, gbps(20));
   drain(rig, {{.spine = rig.spine(0)}});
   for (int flap = 0; flap < 50; ++flap) {
-    rig.planner().set_faults(flap % 2 == 1 ? LinkFaults() : rig.dead_spines({2}));
+    rig.planner().observe(seen::Faults{flap % 2 == 1 ? LinkFaults() : rig.dead_spines({2})});
     rig.run(rig.fabric().flight_time() / 3);
   }
   EXPECT_EQ(rig.circuits(0, 9), 0);
@@ -185,15 +187,16 @@ TEST(RestartRoom, IsFoundAnewOnceRotorsHaveDiedOrBeenDrained) {
     rig.demand(0, 9, gbps(150));
     const Time asked_at = rig.now();
     const auto approved = [&] {
-      return rig.planner().sparing().asked_at == asked_at && rig.planner().sparing().senders == 0;
+      return rig.planner().progress().sparing.asked_at == asked_at &&
+             rig.planner().progress().sparing.senders == 0;
     };
-    rig.planner().set_restarting(asked_at, rig.spine(0));
+    rig.planner().claim(claimed::Restart{asked_at, rig.spine(0)});
     rig.run(300ms);
     ASSERT_TRUE(approved());
-    if (dies) rig.planner().set_faults(rig.dead_spines({0, 1}));
+    if (dies) rig.planner().observe(seen::Faults{rig.dead_spines({0, 1})});
     if (!dies) drain(rig, {{.spine = SpineId(0)}, {.spine = SpineId(1)}});
     for (int look = 0; look < 100; ++look, rig.run(1ms)) ASSERT_FALSE(approved()) << dies << look;
-    rig.planner().set_faults({});
+    rig.planner().observe(seen::Faults{{}});
     drain(rig, {});
     rig.run(100ms);
     EXPECT_TRUE(approved());
@@ -253,7 +256,7 @@ TEST(DrainedPorts, NorDoesItUnderAnyOtherPolicyOrRollout) {
 
 TEST(DrainedPorts, TheyEmptyWhilePlanningIsPaused) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}, {1, 2, 3}});
-  rig.planner().set_paused(true);
+  rig.planner().claim(claimed::Paused{true});
   rig.demand(0, 1, gbps(90));
   drain(rig, {{.spine = rig.spine(0)}});
   rig.run(100ms);

@@ -81,7 +81,7 @@ TEST(Duplex, AnIdleHalfIsNeverSweptOrGivenToAGuess) {
   both_ways(rig, 0, 1, gbps(90));
   rig.run(50ms);
   rig.demand(1, 0, Rate());
-  rig.planner().set_expected(rig.now(), std::array{Expectation{TorId(1), TorId(2), 1, 100}});
+  rig.planner().observe(seen::Expected{{Expectation{TorId(1), TorId(2), 1, 100}}});
   for (int src = 4; src < 32; src += 2) {
     rig.demand(src, src + 1, gbps(90));
     rig.run(10ms);
@@ -96,12 +96,12 @@ TEST(Duplex, AFailureOfEitherPortMovesTheLinkUntilBothWork) {
   Rig rig(duplex_of(4, 2), {{0, 0, 1}});
   rig.demand(0, 1, gbps(190));
   for (const bool receives : {false, true})
-    rig.planner().set_failed(rig.spine(0), {TorId(0), receives}, true);
-  rig.planner().set_failed(rig.spine(0), {TorId(0), false}, false);
+    rig.planner().observe(seen::FailedPort{rig.spine(0), {TorId(0), receives}, true});
+  rig.planner().observe(seen::FailedPort{rig.spine(0), {TorId(0), false}, false});
   rig.run(100ms);
   EXPECT_FALSE(rig.has({0, 0, 1}));
   EXPECT_TRUE(rig.has({1, 0, 1}));
-  rig.planner().set_failed(rig.spine(0), {TorId(0), true}, false);
+  rig.planner().observe(seen::FailedPort{rig.spine(0), {TorId(0), true}, false});
   rig.run(100ms);
   EXPECT_EQ(rig.circuits(0, 1), 2);
 }
@@ -110,12 +110,13 @@ TEST(Duplex, TrafficEitherWayHoldsADrainOrATarget) {
   for (const auto& [src, dst] : {std::pair{0, 1}, {1, 0}}) {
     for (const bool drains : {false, true}) {
       Rig rig(with_no_other_way(duplex_of(4, 1)), {{0, 0, 1}});
-      rig.planner().set_paused(true);
+      rig.planner().claim(claimed::Paused{true});
       rig.demand(src, dst, gbps(99));
-      drains ? rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}}) : rig.target({{0, 0, 2}});
+      drains ? rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}})
+             : rig.target({{0, 0, 2}});
       rig.run(200ms);
       EXPECT_EQ(rig.changes(), 0);
-      EXPECT_EQ(rig.planner().held()->at(0).wait, Wait::kNoRoom);
+      EXPECT_EQ(rig.planner().progress().held->at(0).wait, Wait::kNoRoom);
       rig.demand(src, dst, gbps(5));
       rig.run(DemandPeaks::kSpan + 100ms);
       EXPECT_FALSE(rig.has({0, src, dst}));
@@ -159,7 +160,7 @@ TEST(Duplex, TargetsEndAsIfAppliedInOrder) {
       rig.run(random.between(0us, 300us));
     }
     rig.run(300ms);
-    ASSERT_EQ(rig.planner().target_left(), 0);
+    ASSERT_EQ(rig.planner().progress().target_left, 0);
     ASSERT_EQ(rig.wiring(), expected) << "round " << round;
   }
 }
@@ -297,9 +298,9 @@ TEST(OneCommandAtATime, APauseLeavesNoMoveBehind) {
   Rig rig(with_slow_devices(fabric_of(8, 2)));
   rig.demand(0, 1, gbps(90));
   rig.run(100us);
-  rig.planner().set_paused(true);
+  rig.planner().claim(claimed::Paused{true});
   rig.run(100us);
-  EXPECT_FALSE(rig.planner().holds_earlier_moves());
+  EXPECT_FALSE(rig.planner().progress().holds_earlier_moves);
   EXPECT_EQ(rig.connections(), 1);
 }
 
@@ -339,10 +340,10 @@ TEST_F(OneFibre, ABusyCircuitGivesItUpOnlyToAMuchHeavierPair) {
 
 TEST_F(OneFibre, ItsFailureEndsItsCircuitUntilItIsRepaired) {
   rig_.demand(0, 1, gbps(90));
-  rig_.planner().set_failed_fibres(bundle(), 1);
+  rig_.planner().observe(seen::DarkFibres{bundle(), 1});
   rig_.run(100ms);
   EXPECT_EQ(rig_.circuits(0, 1), 0);
-  rig_.planner().set_failed_fibres(bundle(), 0);
+  rig_.planner().observe(seen::DarkFibres{bundle(), 0});
   rig_.run(5ms);
   EXPECT_EQ(rig_.circuits(0, 1), 1);
 }
@@ -351,17 +352,17 @@ TEST_F(OneFibre, ATargetTakesItFromThePolicyButNotFromAPin) {
   rig_.pin({{0, 0, 1}});
   rig_.target({other_});
   rig_.run(100ms);
-  EXPECT_EQ(rig_.planner().held()->at(0).wait, Wait::kNoFibre);
+  EXPECT_EQ(rig_.planner().progress().held->at(0).wait, Wait::kNoFibre);
   rig_.pin({});
   rig_.run(100ms);
   EXPECT_TRUE(rig_.has(other_));
 }
 
 TEST_F(OneFibre, WhilePausedATargetTakesItOnlyFromACircuitThatMustGoAnyway) {
-  rig_.planner().set_paused(true);
+  rig_.planner().claim(claimed::Paused{true});
   rig_.target({other_});
   rig_.run(100ms);
-  EXPECT_EQ(rig_.planner().held()->at(0).darkens, rig_.circuit({0, 0, 1}));
+  EXPECT_EQ(rig_.planner().progress().held->at(0).darkens, rig_.circuit({0, 0, 1}));
   rig_.target({{0, 0, kNoTor.value}});
   rig_.run(10ms);
   EXPECT_TRUE(rig_.has(other_));
@@ -424,15 +425,15 @@ class AnyEquipment : public testing::TestWithParam<std::tuple<Equipment, Policy>
             rig.rows()[row.src.value].pairs.size())
           rig.report(row);
       }
-      if (random.chance(0.1)) planner.set_stale(any.src, flag);
-      if (random.chance(0.1)) planner.set_stalled(any.spine, flag);
-      if (random.chance(0.1)) planner.set_stuck(rig.now(), any, flag);
-      if (random.chance(0.1)) planner.set_failed(any.spine, {any.src, random.chance(0.5)}, flag);
-      if (random.chance(0.1)) planner.set_failed_fibres(rig.cabling().bundle(any), flag ? 1 : 0);
-      if (random.chance(0.1)) planner.set_paused(flag);
-      if (random.chance(0.3))
-        planner.set_expected(rig.now(), std::array{Expectation{any.src, any.dst, 1, 90}});
-      if (random.chance(0.02)) planner.set_drained(rig.now(), {{{any.spine, any.src}}});
+      if (random.chance(0.1)) planner.observe(seen::Stale{any.src, flag});
+      if (random.chance(0.1)) planner.observe(seen::Stalled{any.spine, flag});
+      if (random.chance(0.1)) planner.observe(seen::Stuck{any, flag});
+      if (random.chance(0.1))
+        planner.observe(seen::FailedPort{any.spine, {any.src, random.chance(0.5)}, flag});
+      if (random.chance(0.1)) planner.observe(seen::DarkFibres{rig.cabling().bundle(any), flag ? 1U : 0U});
+      if (random.chance(0.1)) planner.claim(claimed::Paused{flag});
+      if (random.chance(0.3)) planner.observe(seen::Expected{{Expectation{any.src, any.dst, 1, 90}}});
+      if (random.chance(0.02)) planner.claim(claimed::Drains{rig.now(), {{{any.spine, any.src}}}});
       if (random.chance(0.1)) rig.pin({link, any_link(random, rig.fabric())});
       if (random.chance(0.1)) rig.target({link});
       if (random.chance(0.01)) rig.fail_over();

@@ -8,7 +8,7 @@ namespace {
 class FailedPort : public testing::TestWithParam<SwitchPort> {
  protected:
   void set_failed(bool failed) {
-    rig_.planner().set_failed(rig_.spine(0), GetParam(), failed);
+    rig_.planner().observe(seen::FailedPort{rig_.spine(0), GetParam(), failed});
     rig_.run(50ms);
   }
 
@@ -43,7 +43,7 @@ TEST_P(FailedPort, APinnedCircuitStaysButCountsForNothing) {
 }
 
 TEST_P(FailedPort, NothingMovesWhilePlanningIsPaused) {
-  rig_.planner().set_paused(true);
+  rig_.planner().claim(claimed::Paused{true});
   set_failed(true);
   EXPECT_EQ(rig_.changes(), 0);
 }
@@ -57,7 +57,7 @@ TEST(FailedPorts, ACircuitThatCannotLightGainsNothing) {
     fabric.statics.spines = 0;
     fabric.rotors.spines = 2;
     Rig rig(fabric, {{0, 0, 2}});
-    rig.planner().set_failed(rig.spine(0), {TorId(1), true}, true);
+    rig.planner().observe(seen::FailedPort{rig.spine(0), {TorId(1), true}, true});
     rig.demand(0, 1, gbps(160));
     rig.demand(0, 2, gbps(85));
     pins ? rig.pin({{0, 0, 1}}) : rig.target({{0, 0, 1}});
@@ -69,12 +69,12 @@ TEST(FailedPorts, ACircuitThatCannotLightGainsNothing) {
 TEST(FailedPorts, APinOrStepThatHasEndedFreesItsSoundPort) {
   for (const bool pins : {false, true}) {
     Rig rig(fabric_of(4, 1));
-    rig.planner().set_failed(rig.spine(0), {TorId(1), true}, true);
+    rig.planner().observe(seen::FailedPort{rig.spine(0), {TorId(1), true}, true});
     pins ? rig.pin({{0, 0, 1}}) : rig.target({{0, 0, 1}});
     rig.run(1ms);
     ASSERT_TRUE(rig.has({0, 0, 1}));
     rig.keep_dark();
-    pins ? rig.pin({}) : rig.planner().begin_targets({});
+    pins ? rig.pin({}) : rig.planner().claim(claimed::NewSchedule{{}});
     rig.demand(0, 2, gbps(90));
     rig.run(100ms);
     EXPECT_TRUE(rig.has({0, 0, 2})) << pins;

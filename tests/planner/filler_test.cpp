@@ -73,7 +73,7 @@ TEST(Fillers, ThoseOfADeadTorAreReplaced) {
     });
   };
   ASSERT_EQ(with_tor_3(), 8);
-  rig.planner().set_gone(rig.now(), TorId(3));
+  rig.planner().observe(seen::Gone{rig.now(), TorId(3)});
   rig.run(200ms);
   EXPECT_EQ(with_tor_3(), 0);
   EXPECT_EQ(circuits_in_all(rig), 15 * 4);
@@ -127,8 +127,8 @@ TEST(Fillers, YieldAtOnceToANeedOrAGuessAndTheirOtherEndsAreLitAgain) {
   spread_from_all(rig, kSpreadThatNeedsRelays);
   rig.run(100ms);
   rig.demand(0, 1, gbps(500));
-  const std::array guess{Expectation{TorId(2), TorId(3), 4, 50}};
-  rig.planner().set_expected(rig.now(), guess);
+  const std::vector guess{Expectation{TorId(2), TorId(3), 4, 50}};
+  rig.planner().observe(seen::Expected{guess});
   rig.run(300us);
   EXPECT_EQ(rig.circuits(0, 1), 5);
   EXPECT_EQ(rig.circuits(2, 3), 4);
@@ -196,7 +196,7 @@ std::int64_t left_by_draining(Rate spread) {
   EXPECT_EQ(circuits_in_all(rig), 32 * 16);
   DrainSet drains;
   for (int spine = 0; spine < 16; ++spine) drains.set({.spine = rig.spine(spine)}, true);
-  rig.planner().set_drained(rig.now(), drains);
+  rig.planner().claim(claimed::Drains{rig.now(), drains});
   rig.run(300ms);
   return circuits_in_all(rig);
 }
@@ -214,7 +214,7 @@ TEST(Fillers, ADrainAllowsForRotorSlotsThatDoNotDivideEvenly) {
     Rig rig(fabric, {{0, 0, 1}});
     spread_from_all(rig, fabric.rotor_link() * 4 * 98 / 100);
     rig.run(100ms);
-    rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+    rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
     rig.run(100ms);
     EXPECT_EQ(circuits_in_all(rig) == 0, fits) << tors;
   }
@@ -226,7 +226,7 @@ TEST(Fillers, ThoseThatRelayDoNotYieldToTheReplacementOfADrainedCircuit) {
     rig.demand(0, 1, gbps(90));
     spread_from_all(rig, spread);
     rig.run(100ms);
-    rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+    rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
     rig.run(100ms);
     EXPECT_EQ(rig.circuits(0, 1), 1);
     EXPECT_EQ(rig.has({0, 0, 1}), !replaced);
@@ -236,12 +236,12 @@ TEST(Fillers, ThoseThatRelayDoNotYieldToTheReplacementOfADrainedCircuit) {
 TEST(Fillers, ADrainTakesThoseThatHaveOthersBesideThem) {
   Rig rig(blocks_of(8, 70));
   rig.run(100ms);
-  rig.planner().set_paused(true);
+  rig.planner().claim(claimed::Paused{true});
   rig.demand(0, 1, gbps(100) * rig.circuits(0, 1) + gbps(1000));
   DrainSet drains;
   for (int spine = 0; spine < 70; ++spine) {
     drains.set({.spine = rig.spine(spine)}, true);
-    rig.planner().set_drained(rig.now(), drains);
+    rig.planner().claim(claimed::Drains{rig.now(), drains});
     rig.run(50ms);
   }
   EXPECT_LT(circuits_in_all(rig), 8 * 60);
@@ -255,7 +255,7 @@ TEST(Fillers, AScheduleMovesThoseThatRelayAFewAtATime) {
   Rig rig(with_few_statics(32, 16));
   spread_from_all(rig, gbps(3600));
   rig.run(100ms);
-  rig.planner().set_paused(true);
+  rig.planner().claim(claimed::Paused{true});
   std::vector<Rig::Link> wiring;
   wiring.reserve(32UZ * 16);
   for (int port = 0; port < 32 * 16; ++port)
@@ -265,10 +265,11 @@ TEST(Fillers, AScheduleMovesThoseThatRelayAFewAtATime) {
   rig.run(5ms);
   EXPECT_LE(rig.connections() - before, 32 * 4);
   rig.run(500ms);
-  EXPECT_EQ(rig.planner().target_left(), 0);
+  EXPECT_EQ(rig.planner().progress().target_left, 0);
   rig.target({{0, 0, kNoTor.value}});
   rig.run(200ms);
-  EXPECT_THAT(*rig.planner().held(), testing::ElementsAre(testing::Field(&HeldChange::wait, Wait::kNoRoom)));
+  EXPECT_THAT(*rig.planner().progress().held,
+              testing::ElementsAre(testing::Field(&HeldChange::wait, Wait::kNoRoom)));
 }
 
 }  // namespace

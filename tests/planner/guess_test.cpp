@@ -10,8 +10,7 @@ namespace {
 using testing::HasSubstr;
 
 void expect(Rig& rig, int src, int dst, std::uint8_t circuits, std::uint8_t confidence = 90) {
-  rig.planner().set_expected(rig.now(),
-                             std::array{Expectation{TorId(src), TorId(dst), circuits, confidence}});
+  rig.planner().observe(seen::Expected{{Expectation{TorId(src), TorId(dst), circuits, confidence}}});
 }
 
 TEST(Guess, LightsFreePortsThatTheTrafficThenFinds) {
@@ -105,7 +104,7 @@ TEST(Guess, LeavesABusyPairItsOnlyLitCircuit) {
   rig.run(9ms);
   rig.demand(0, 1, gbps(90));
   expect(rig, 0, 2, 1);
-  rig.planner().lit(std::array{rig.circuit({1, 0, 1})});
+  rig.planner().observe(seen::Lit{{rig.circuit({1, 0, 1})}});
   rig.run(500us);
   EXPECT_TRUE(rig.has({1, 0, 1}));
   rig.run(5ms);
@@ -129,7 +128,7 @@ TEST(Guess, LeavesABusyPairItsOldCircuitThoughANewOneIsWronglySaidToBeLit) {
   rig.run(50ms);
   rig.demand(0, 1, gbps(190));
   rig.run(2ms);
-  rig.planner().lit(std::array{rig.circuit({0, 0, 1})});
+  rig.planner().observe(seen::Lit{{rig.circuit({0, 0, 1})}});
   rig.demand(0, 1, gbps(90));
   expect(rig, 0, 2, 1);
   rig.run(2ms);
@@ -217,7 +216,7 @@ TEST(Guess, NeverDarkensABusyPairUnderRandomTraffic) {
 // Bug 786. The schedule's one change waits for a spine that is down.
 TEST(Guess, NeverDarkensABusyPairWhileAScheduleWaits) {
   const auto hold_a_change = [](Rig& rig) {
-    rig.planner().set_usable(rig.spine(0), false);
+    rig.planner().observe(seen::Usable{rig.spine(0), false});
     rig.target({{0, 0, 1}});
   };
   for (std::uint64_t seed = 0; seed < 100; ++seed)

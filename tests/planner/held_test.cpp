@@ -17,11 +17,11 @@ class NeededRing : public testing::Test {
   }
 
   NeededRing() {
-    rig_.planner().set_paused(true);
+    rig_.planner().claim(claimed::Paused{true});
     for (const int src : {0, 1, 2, 3}) rig_.demand(src, (src + 1) % 4, gbps(99));
     rig_.run(1ms);
   }
-  std::vector<HeldChange> held() { return *rig_.planner().held(); }
+  std::vector<HeldChange> held() { return *rig_.planner().progress().held; }
 
   Rig rig_{thin(), {{0, 0, 1}, {0, 1, 2}, {0, 2, 3}, {0, 3, 0}}};
 };
@@ -37,7 +37,7 @@ TEST_F(NeededRing, ATargetThatWaitsNamesTheCircuitAndTheReason) {
   EXPECT_EQ(held()[0].wait, Wait::kNoRoom);
   EXPECT_THAT(rig_.explain(0, 1), testing::HasSubstr("does not fit on the other spines"));
 
-  rig_.planner().set_stale(TorId(0), true);
+  rig_.planner().observe(seen::Stale{TorId(0), true});
   rig_.run(20ms);
   EXPECT_EQ(held().at(0).wait, Wait::kUnheard);
 }
@@ -45,38 +45,38 @@ TEST_F(NeededRing, ATargetThatWaitsNamesTheCircuitAndTheReason) {
 TEST_F(NeededRing, AWithdrawnTargetIsNeverStaged) {
   rig_.target({{0, 0, 2}});
   rig_.run(100ms);
-  rig_.planner().withdraw_target(std::array{Change{rig_.spine(0), TorId(0), kNoTor}});
+  rig_.planner().claim(claimed::Withdrawn{{Change{rig_.spine(0), TorId(0), kNoTor}}});
   for (const int src : {0, 1, 2, 3}) rig_.demand(src, (src + 1) % 4, Rate());
   rig_.run(100ms);
   EXPECT_EQ(rig_.changes(), 0);
-  EXPECT_EQ(rig_.planner().target_left(), 0);
+  EXPECT_EQ(rig_.planner().progress().target_left, 0);
   EXPECT_THAT(held(), testing::IsEmpty());
 }
 
 TEST_F(NeededRing, APinIsNotWithdrawnWithTheTargets) {
   rig_.pin({{0, 0, 2}});
   rig_.run(100ms);
-  rig_.planner().withdraw_target(std::array{Change{rig_.spine(0), TorId(0), TorId(2)}});
-  EXPECT_EQ(rig_.planner().target_left(), 1);
+  rig_.planner().claim(claimed::Withdrawn{{Change{rig_.spine(0), TorId(0), TorId(2)}}});
+  EXPECT_EQ(rig_.planner().progress().target_left, 1);
 }
 
 TEST_F(NeededRing, ATargetGoesAheadOnceAllThatItDisplacesIsForced) {
   rig_.target({{0, 0, 2}});
-  rig_.planner().force(std::array{rig_.circuit({0, 0, 1})});
+  rig_.planner().claim(claimed::LetGo{{rig_.circuit({0, 0, 1})}});
   rig_.run(100ms);
   EXPECT_EQ(rig_.changes(), 0);
-  rig_.planner().set_stale(TorId(1), true);
-  rig_.planner().force(std::array{rig_.circuit({0, 0, 1}), rig_.circuit({0, 1, 2})});
+  rig_.planner().observe(seen::Stale{TorId(1), true});
+  rig_.planner().claim(claimed::LetGo{{rig_.circuit({0, 0, 1}), rig_.circuit({0, 1, 2})}});
   rig_.run(10ms);
   EXPECT_TRUE(rig_.has({0, 0, 2}));
 }
 
 TEST_F(NeededRing, ADrainTakesOnlyTheCircuitsThatAreForced) {
-  rig_.planner().set_drained(rig_.now(), {{{.spine = rig_.spine(0)}}});
+  rig_.planner().claim(claimed::Drains{rig_.now(), {{{.spine = rig_.spine(0)}}}});
   rig_.run(100ms);
   EXPECT_THAT(held(), testing::AllOf(testing::SizeIs(4),
                                      testing::Each(testing::Field(&HeldChange::wait, Wait::kNoRoom))));
-  rig_.planner().force(std::array{rig_.circuit({0, 2, 3})});
+  rig_.planner().claim(claimed::LetGo{{rig_.circuit({0, 2, 3})}});
   rig_.run(20ms);
   EXPECT_FALSE(rig_.has({0, 2, 3}));
   EXPECT_EQ(held().size(), 3);
@@ -86,16 +86,16 @@ TEST_F(NeededRing, ADrainTakesOnlyTheCircuitsThatAreForced) {
 TEST(UnheardSender, HoldsADrainOrATargetThatWouldPutTrafficBesideItsOwn) {
   for (const bool drains : {false, true}) {
     Rig rig(fabric_of(8, 1), {{0, 0, 1}, {0, 2, 3}});
-    rig.planner().set_paused(true);
+    rig.planner().claim(claimed::Paused{true});
     rig.demand(0, 1, gbps(70));
-    rig.planner().set_stale(TorId(7), true);
-    drains ? rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}})
+    rig.planner().observe(seen::Stale{TorId(7), true});
+    drains ? rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}})
            : rig.target({{0, 0, kNoTor.value}, {0, 2, kNoTor.value}});
     rig.run(5s);
     EXPECT_FALSE(rig.has({0, 2, 3})) << "an idle circuit needs no room";
     ASSERT_TRUE(rig.has({0, 0, 1}));
-    EXPECT_EQ(rig.planner().held()->at(0).wait, Wait::kUnheard);
-    rig.planner().set_gone(rig.now(), TorId(7));
+    EXPECT_EQ(rig.planner().progress().held->at(0).wait, Wait::kUnheard);
+    rig.planner().observe(seen::Gone{rig.now(), TorId(7)});
     rig.run(2 * rig.fabric().control.lease + 1s);
     EXPECT_TRUE(rig.has({0, 0, 1})) << "it may only have stalled";
     rig.run(rig.fabric().control.quiet_after + 50ms);
@@ -112,11 +112,11 @@ TEST(ManyLoadedCircuits, GoWithoutAnEstimateOfTheWholeFabricForEach) {
   for (int port = 0; port < kTors * kSpines; ++port)
     links.push_back({port / kTors, port % kTors, (port + 7 + (port / kTors * 31)) % kTors});
   Rig rig(without_fillers(fabric_of(kTors, kSpines)), links);
-  rig.planner().set_paused(true);
+  rig.planner().claim(claimed::Paused{true});
   for (Rig::Link& link : links) rig.demand(link.src, std::exchange(link.dst, kNoTor.value), gbps(80));
   rig.target(links);
   rig.run(200ms);
-  EXPECT_EQ(rig.planner().target_left(), 0);
+  EXPECT_EQ(rig.planner().progress().target_left, 0);
 }
 
 TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
@@ -130,18 +130,18 @@ TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
   links.reserve(kTors);
   for (int src = 0; src < kTors; ++src) links.push_back({0, src, (src + 1) % kTors});
   Rig rig(fabric, links);
-  rig.planner().set_paused(true);
+  rig.planner().claim(claimed::Paused{true});
   for (Rig::Link& link : links) rig.demand(link.src, std::exchange(link.dst, kNoTor.value), gbps(200));
   rig.target(links);
   rig.run(500ms);
   const std::size_t plans = rig.plans();
   rig.run(kTurns * 100us);
-  EXPECT_EQ(rig.planner().target_left(), kTors);
+  EXPECT_EQ(rig.planner().progress().target_left, kTors);
   EXPECT_LT(rig.plans() - plans, kTurns / 3);
 
   for (int src = 0; src < kTors; ++src) rig.demand(src, (src + 1) % kTors, Rate());
   rig.run(DemandPeaks::kSpan + 300ms);
-  EXPECT_EQ(rig.planner().target_left(), 0);
+  EXPECT_EQ(rig.planner().progress().target_left, 0);
 }
 
 TEST(ManyChanges, TakeAboutAsMuchWorkBesideAnAbsentRack) {
@@ -155,8 +155,8 @@ TEST(ManyChanges, TakeAboutAsMuchWorkBesideAnAbsentRack) {
       for (int src = 0; src < kTors; ++src) links.push_back({spine, src, (src + 1 + (61 * spine)) % kTors});
     }
     Rig rig(fabric, links);
-    rig.planner().set_paused(true);
-    rig.planner().set_drained(rig.now(), absent);
+    rig.planner().claim(claimed::Paused{true});
+    rig.planner().claim(claimed::Drains{rig.now(), absent});
     std::vector<DemandRow> rows(kTors,
                                 {.remainder = fabric.fallback_rate() / 2, .free_buffer = fabric.buffer});
     for (Rig::Link& link : links) {

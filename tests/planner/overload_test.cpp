@@ -66,7 +66,7 @@ class Churn {
 
   void light(const Change& change) {
     if (change.dst == kNoTor) return;
-    planner_->lit(std::array{Circuit{change.spine, change.src, change.dst}});
+    planner_->observe(seen::Lit{{Circuit{change.spine, change.src, change.dst}}});
     for (std::size_t slot = 0; slot <= kBriefPairs; ++slot) {
       Pair& pair = pairs_[change.src][slot];
       if (pair.dst == change.dst && !std::exchange(pair.served, true)) ++served_[kind_of(slot)];

@@ -22,15 +22,16 @@ class AtItsPeak : public testing::TestWithParam<Asked> {
  protected:
   void ask() {
     asked_at_ = rig_.now();
-    if (GetParam() == Asked::kDrain) rig_.planner().set_drained(asked_at_, {{{.spine = rig_.spine(0)}}});
+    if (GetParam() == Asked::kDrain)
+      rig_.planner().claim(claimed::Drains{asked_at_, {{{.spine = rig_.spine(0)}}}});
     if (GetParam() == Asked::kDisconnect) rig_.target({{0, 0, kNoTor.value}});
     if (GetParam() == Asked::kPin) rig_.pin({{0, 0, 5}});
-    if (GetParam() == Asked::kRestart) rig_.planner().set_restarting(asked_at_, rig_.spine(0));
+    if (GetParam() == Asked::kRestart) rig_.planner().claim(claimed::Restart{asked_at_, rig_.spine(0)});
   }
   bool goes_within(Duration span) {
     for (const Time end = rig_.now() + span; rig_.now() < end;) {
       rig_.run(5ms);
-      const Sparing found = rig_.planner().sparing();
+      const Sparing found = rig_.planner().progress().sparing;
       if (!rig_.has({0, 0, 2}) || (found.asked_at == asked_at_ && found.senders == 0)) return true;
     }
     return false;
@@ -40,14 +41,14 @@ class AtItsPeak : public testing::TestWithParam<Asked> {
     rig_.run(10ms);
   }
   void kill(int tor) {
-    rig_.planner().set_stale(TorId(tor), true);
-    rig_.planner().set_unreached(rig_.spine(0), {TorId(tor)});
+    rig_.planner().observe(seen::Stale{TorId(tor), true});
+    rig_.planner().observe(seen::Unreached{rig_.spine(0), {TorId(tor)}});
     rig_.run(1s);
-    rig_.planner().set_gone(rig_.now(), TorId(tor));
+    rig_.planner().observe(seen::Gone{rig_.now(), TorId(tor)});
   }
   void revive(int tor) {
-    rig_.planner().set_unreached(rig_.spine(0), {});
-    rig_.planner().set_stale(TorId(tor), false);
+    rig_.planner().observe(seen::Unreached{rig_.spine(0), {}});
+    rig_.planner().observe(seen::Stale{TorId(tor), false});
     rig_.report(DemandRow{.src = TorId(tor)});
   }
 
@@ -112,8 +113,8 @@ TEST_P(AtItsPeak, NoOutageOfTheSwitchEndsAWait) {
   send(0, gbps(250));
   ask();
   ASSERT_FALSE(goes_within(1s));
-  rig_.planner().set_usable(rig_.spine(0), false);
-  rig_.planner().set_unreached(rig_.spine(0), {TorId(0), TorId(2)});
+  rig_.planner().observe(seen::Usable{rig_.spine(0), false});
+  rig_.planner().observe(seen::Unreached{rig_.spine(0), {TorId(0), TorId(2)}});
   EXPECT_FALSE(goes_within(12s));
 }
 
@@ -165,11 +166,11 @@ TEST(Peaks, AStepLeavesAnUnheardPairAllOfItsCircuits) {
   Rig rig(two_rotors(2), {{0, 0, 2}, {1, 0, 2}});
   rig.run(10ms);
   rig.report(DemandRow{.src = TorId(0)});
-  rig.planner().set_stale(TorId(0), true);
+  rig.planner().observe(seen::Stale{TorId(0), true});
   rig.target({{0, 0, kNoTor.value}});
   rig.run(2s);
   EXPECT_EQ(rig.circuits(0, 2), 2);
-  rig.planner().set_stale(TorId(0), false);
+  rig.planner().observe(seen::Stale{TorId(0), false});
   rig.run(500ms);
   EXPECT_EQ(rig.circuits(0, 2), 1);
 }
@@ -181,7 +182,7 @@ TEST(Peaks, ADrainLetsACircuitLightThatIsNeededAsARelay) {
   rig.report(DemandRow{.src = TorId(0), .remainder = gbps(220)});
   rig.target({{0, 0, 2}});
   rig.run(1ms);
-  rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+  rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
   rig.run(1s);
   EXPECT_TRUE(rig.has({0, 0, 2}));
 }
@@ -190,13 +191,14 @@ TEST(Peaks, ADrainLetsACircuitLightThatIsNeededAsARelay) {
 // Flows send at `peak` once a second, and would only slow down without their circuit.
 bool drain_ends_under_flows(Rate peak) {
   Rig rig(two_rotors(), {{0, 0, 2}});
-  rig.planner().enable_trials(false);
+  rig.planner().observe(seen::TrialsPossible{false});
   rig.demand(0, 2, peak);
-  rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+  rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
   for (int report = 1; report < 1500 && rig.has({0, 0, 2}); ++report) {
     rig.run(10ms);
     rig.demand(0, 2, report % 100 == 0 ? peak : gbps(20));
-    if (const Rests rests = rig.planner().rests()) rig.planner().set_trial_news(rig.now(), {rests->number});
+    if (const Rests rests = rig.planner().progress().rests)
+      rig.planner().observe(seen::TrialReport{rig.now(), {rests->number}});
   }
   return !rig.has({0, 0, 2});
 }
@@ -217,7 +219,7 @@ TEST(WaitingPins, OneOutlastsAFaultForWhichThePolicyClearsItsPort) {
     rig.pin({{0, 0, 5}});
     for (const bool failed : {true, false}) {
       rig.run(500ms);
-      rig.planner().set_failed(rig.spine(0), port, failed);
+      rig.planner().observe(seen::FailedPort{rig.spine(0), port, failed});
     }
     rig.run(500ms);
     EXPECT_TRUE(rig.has({0, 0, 2}));
@@ -235,14 +237,14 @@ TEST(WaitingPins, OneOutlastsAnElectionDuringThatFault) {
     rig.demand(0, 2, gbps(250));
     rig.pin({{0, 0, 5}});
     rig.run(500ms);
-    rig.planner().set_failed(rig.spine(0), port, true);
+    rig.planner().observe(seen::FailedPort{rig.spine(0), port, true});
     rig.run(500ms);
     rig.fail_over();
-    rig.planner().set_failed(rig.spine(0), port, true);
-    rig.planner().set_pins(kLongAgo, std::array{rig.circuit({0, 0, 5}), rig.circuit({0, 6, 7})});
+    rig.planner().observe(seen::FailedPort{rig.spine(0), port, true});
+    rig.planner().claim(claimed::Pins{kLongAgo, {rig.circuit({0, 0, 5}), rig.circuit({0, 6, 7})}});
     rig.run(8s);
     EXPECT_TRUE(rig.has({0, 6, 7}));
-    rig.planner().set_failed(rig.spine(0), port, false);
+    rig.planner().observe(seen::FailedPort{rig.spine(0), port, false});
     rig.run(500ms);
     EXPECT_TRUE(rig.has({0, 0, 2}));
     rig.demand(0, 2, Rate());
@@ -260,7 +262,7 @@ TEST(WaitingPins, OneThatIsReplacedLeavesNoDisconnectBehind) {
   rig.run(100ms);
   EXPECT_TRUE(rig.has({0, 0, 2}));
   EXPECT_TRUE(rig.has({0, 3, 1}));
-  EXPECT_EQ(rig.planner().target_left(), 0);
+  EXPECT_EQ(rig.planner().progress().target_left, 0);
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TEST(ManySpines, OnePairCanHaveThemAllAndAnOperatorTheLast) {
     rig.run(1ms);
     EXPECT_EQ(rig.circuits(0, 1), 256);
     rig.pin({{255, 0, 2}});
-    rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(130)}}});
+    rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(130)}}}});
     rig.run(200ms);
     EXPECT_TRUE(rig.has({255, 0, 2}));
     EXPECT_FALSE(rig.has({130, 0, 1}));
@@ -141,7 +141,7 @@ TEST_P(Seeded, TargetsEndAsIfAppliedInOrder) {
       rig.run(random.between(0ms, 1ms));
     }
     rig.run(500ms);
-    ASSERT_EQ(rig.planner().target_left(), 0);
+    ASSERT_EQ(rig.planner().progress().target_left, 0);
     ASSERT_EQ(rig.wiring(), expected) << "round " << round;
   }
 }
@@ -153,12 +153,12 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
     const bool flag = random.chance(0.3);
     add_random_demand(rig, random, 2, gbps(50), gbps(100));
     end_some_pairs(rig, random, 0.04);
-    if (random.chance(0.1)) rig.planner().set_stale(TorId(link.src), flag);
-    if (random.chance(0.1)) rig.planner().set_usable(rig.spine(link.spine), !flag);
-    if (random.chance(0.1)) rig.planner().set_stalled(rig.spine(link.spine), flag);
-    if (random.chance(0.1)) rig.planner().set_stuck(rig.now(), rig.circuit(link), flag);
-    if (random.chance(0.1)) rig.planner().lit(std::array{rig.circuit(link)});
-    if (random.chance(0.1)) rig.planner().set_paused(flag);
+    if (random.chance(0.1)) rig.planner().observe(seen::Stale{TorId(link.src), flag});
+    if (random.chance(0.1)) rig.planner().observe(seen::Usable{rig.spine(link.spine), !flag});
+    if (random.chance(0.1)) rig.planner().observe(seen::Stalled{rig.spine(link.spine), flag});
+    if (random.chance(0.1)) rig.planner().observe(seen::Stuck{rig.circuit(link), flag});
+    if (random.chance(0.1)) rig.planner().observe(seen::Lit{{rig.circuit(link)}});
+    if (random.chance(0.1)) rig.planner().claim(claimed::Paused{flag});
     if (random.chance(0.1)) rig.pin({link, any_link(random, rig.fabric())});
     if (random.chance(0.1)) rig.target({link});
     if (random.chance(0.01)) rig.fail_over();
@@ -166,13 +166,13 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
     rig.run(random.between(0ms, 2ms));
   }
   rig.pin({});
-  rig.planner().set_paused(false);
+  rig.planner().claim(claimed::Paused{false});
   for (const SpineId spine : rig.wiring().spines()) {
-    rig.planner().set_usable(spine, true);
-    rig.planner().set_stalled(spine, false);
+    rig.planner().observe(seen::Usable{spine, true});
+    rig.planner().observe(seen::Stalled{spine, false});
     for (const TorId tor : rig.wiring()[spine].tors()) {
-      rig.planner().set_stale(tor, false);
-      rig.planner().set_stuck(rig.now(), {spine, kNoTor, tor}, false);
+      rig.planner().observe(seen::Stale{tor, false});
+      rig.planner().observe(seen::Stuck{{spine, kNoTor, tor}, false});
     }
   }
   rig.run(500ms);
@@ -181,7 +181,7 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
 TEST_P(Seeded, RecoversFromAnyMixOfInputs) {
   Rig rig(fabric_of(24, 8));
   abuse(rig, random, false);
-  EXPECT_EQ(rig.planner().target_left(), 0);
+  EXPECT_EQ(rig.planner().progress().target_left, 0);
   EXPECT_EQ(percent_of_bound(rig), 100);
 }
 
@@ -194,21 +194,22 @@ TEST_P(Seeded, LeavesNoNeedBesideFreePortsOnceFaultsHaveEnded) {
     end_some_pairs(rig, random, 0.06);
     DrainSet drains;
     drains.set({any.spine, flag ? std::optional(any.src) : std::nullopt}, true);
-    if (random.chance(0.1)) rig.planner().set_drained(rig.now(), drains);
-    if (random.chance(0.1)) rig.planner().set_gone(rig.now(), any.src);
-    if (random.chance(0.3)) rig.planner().set_stale(any.src, false);
-    if (random.chance(0.2)) rig.planner().set_failed(any.spine, {any.src, random.chance(0.5)}, flag);
-    if (random.chance(0.1)) rig.planner().set_stalled(any.spine, flag);
-    if (random.chance(0.3))
-      rig.planner().set_expected(rig.now(), std::array{Expectation{any.src, any.dst, 1, 90}});
+    if (random.chance(0.1)) rig.planner().claim(claimed::Drains{rig.now(), drains});
+    if (random.chance(0.1)) rig.planner().observe(seen::Gone{rig.now(), any.src});
+    if (random.chance(0.3)) rig.planner().observe(seen::Stale{any.src, false});
+    if (random.chance(0.2))
+      rig.planner().observe(seen::FailedPort{any.spine, {any.src, random.chance(0.5)}, flag});
+    if (random.chance(0.1)) rig.planner().observe(seen::Stalled{any.spine, flag});
+    if (random.chance(0.3)) rig.planner().observe(seen::Expected{{Expectation{any.src, any.dst, 1, 90}}});
     rig.run(random.between(0ms, 4ms));
   }
-  rig.planner().set_drained(rig.now(), {});
+  rig.planner().claim(claimed::Drains{rig.now(), {}});
   for (const SpineId spine : rig.wiring().spines()) {
-    rig.planner().set_stalled(spine, false);
+    rig.planner().observe(seen::Stalled{spine, false});
     for (const TorId tor : rig.wiring()[spine].tors()) {
-      rig.planner().set_stale(tor, false);
-      for (const bool receives : {false, true}) rig.planner().set_failed(spine, {tor, receives}, false);
+      rig.planner().observe(seen::Stale{tor, false});
+      for (const bool receives : {false, true})
+        rig.planner().observe(seen::FailedPort{spine, {tor, receives}, false});
     }
   }
   rig.report(std::vector(rig.rows()));

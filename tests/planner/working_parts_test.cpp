@@ -27,8 +27,8 @@ TEST_P(WhatWorks, SteadyLightPairsGetCircuitsOnceARotorHasDiedOrBeenDrained) {
   for (const bool dies : {true, false}) {
     Rig rig(with_spines(GetParam(), 2, 2, 8));
     start_incast(rig, 6, gbps(15));
-    if (dies) rig.planner().set_faults(rig.dead_spines({2}));
-    if (!dies) rig.planner().set_drained(rig.now(), {{{.spine = SpineId(2)}}});
+    if (dies) rig.planner().observe(seen::Faults{rig.dead_spines({2})});
+    if (!dies) rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = SpineId(2)}}}});
     rig.run(2s);
     EXPECT_GT(rig.connections(), 0) << dies;
   }
@@ -38,7 +38,7 @@ TEST_P(WhatWorks, ARotorThatFlapsMovesNoCircuit) {
   Rig rig(with_spines(GetParam(), 2, 2, 8));
   start_incast(rig, 6, gbps(15));
   for (int flap = 0; flap < 12; ++flap) {
-    rig.planner().set_faults(flap % 2 == 0 ? rig.dead_spines({2}) : LinkFaults());
+    rig.planner().observe(seen::Faults{flap % 2 == 0 ? rig.dead_spines({2}) : LinkFaults()});
     rig.run(400ms);
   }
   EXPECT_EQ(rig.connections(), 0);
@@ -47,7 +47,7 @@ TEST_P(WhatWorks, ARotorThatFlapsMovesNoCircuit) {
 TEST_P(WhatWorks, DeadToRsRelayNothing) {
   Rig rig(with_spines(GetParam(), 4, 4, 8));
   start_incast(rig, 8, gbps(22));
-  rig.planner().set_faults({{std::nullopt, TorId(8), TorId(8 + (GetParam() / 2))}});
+  rig.planner().observe(seen::Faults{{{std::nullopt, TorId(8), TorId(8 + (GetParam() / 2))}}});
   rig.run(2s);
   EXPECT_GT(rig.connections(), 0);
 }
@@ -59,7 +59,7 @@ TEST_P(WhatWorks, AToRWithNoOtherPathGetsCircuitsOnlyOnceThereIsTraffic) {
     Rig rig(fabric);
     LinkFaults cut;
     for (const int spine : {0, 1, 2, 3}) cut.push_back({SpineId(spine), TorId(0), last_cut_off});
-    rig.planner().set_faults(cut);
+    rig.planner().observe(seen::Faults{cut});
     rig.run(2s);
     EXPECT_EQ(rig.connections(), 0);
     rig.demand(0, 9, gbps(15));
@@ -75,8 +75,8 @@ TEST_P(WhatWorks, AToRWithNoOtherPathGetsCircuitsOnlyOnceThereIsTraffic) {
 bool drain_waits(const Fabric& fabric, Rate rate, const LinkFaults& faults) {
   Rig rig(fabric, {{0, 0, 9}});
   rig.demand(0, 9, rate);
-  rig.planner().set_faults(faults);
-  rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+  rig.planner().observe(seen::Faults{faults});
+  rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
   rig.run(3s);
   return rig.has({0, 0, 9});
 }

@@ -86,7 +86,7 @@ TEST(Bar, NeedsThatAreAboutToBeMetDoNotLowerIt) {
 
 TEST(Bar, StaysHigherAtATorWhoseTrafficIsPredicted) {
   Rig rig(fabric_of(kWorthTors, 16));
-  rig.planner().set_expected(rig.now(), std::array{Expectation{TorId(0), TorId(9), 1, 90}});
+  rig.planner().observe(seen::Expected{{Expectation{TorId(0), TorId(9), 1, 90}}});
   rig.run(1ms);
   report_rings(rig, 1, gbps(10), gbps(3100));
   rig.run(3ms);

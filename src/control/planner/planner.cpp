@@ -64,139 +64,19 @@ class StagedPlanner final : public Planner {
         });
     items_ += kItemsPerWork * std::ssize(rows);
   }
-  void set_expected(Time /*now*/, std::span<const Expectation> guesses) override {
-    if (fabric_.planner.policy != Policy::kAdaptive) return;
-    const auto load = [&](const Expectation& guess) {
-      board_.row(guess.src).prefetch();
-      board_.ports().prefetch(sender(guess.src));
-    };
-    for_each_ahead<6>(guesses, load, [&](const Expectation& guess) {
-      if (guess.src == guess.dst) return;
-      board_.set_guess(guess);
-      ledger_.bars().expect_traffic({guess.src, guess.dst});
-    });
-    items_ += kItemsPerWork * std::ssize(guesses);
-  }
-  void set_stale(TorId tor, bool stale) override {
-    if (!stale) peaks_.note_heard(tor);
-    board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);
-  }
-  void set_gone(Time now, TorId tor) override {
-    peaks_.note({tor});
-    board_.set_freshness(now, tor, Freshness::kGone);
-  }
-  void set_usable(SpineId spine, bool usable) override {
-    if (!steered(spine)) return;
-    const bool was_usable = !holds(board_.conditions().down, index_of(spine));
-    if (was_usable && !usable && spine != restart_.spine()) restart_.forget();
-    if (was_usable != usable) faults_.note_change(index_of(spine));
-    board_.set_usable(index_of(spine), usable);
-  }
-  void set_faults(const LinkFaults& faults) override {
-    // The spine that restarts is out of use already, and its silence must not void what was found.
-    const auto is_news = [&](const LinkFault& fault) {
-      return fault.spine != restart_.spine() && !board_.parts().has(fault);
-    };
-    if (std::ranges::any_of(faults, is_news)) restart_.forget();
-    board_.parts().set_faults(faults);
-  }
-  void recall_peaks(const DemandPeaks& peaks) override { peaks_.recall(peaks); }
-  void set_stalled(SpineId spine, bool stalled) override {
-    if (steered(spine)) board_.set_stalled(index_of(spine), stalled);
-  }
-  void lit(std::span<const Circuit> circuits) override {
-    for_each_ahead<8>(
-        circuits,
-        [&](const Circuit& circuit) {
-          if (steered(circuit.spine)) board_.draft().prefetch(circuit.src, index_of(circuit.spine));
-        },
-        [&](const Circuit& circuit) {
-          if (steered(circuit.spine)) board_.confirm({index_of(circuit.spine), circuit.src, circuit.dst});
-        });
-    items_ += std::ssize(circuits);
-  }
-  void set_stuck(Time /*now*/, const Circuit& circuit, bool stuck) override {
-    if (steered(circuit.spine)) board_.set_stuck(circuit.dst, index_of(circuit.spine), stuck);
-  }
-  void set_failed(SpineId spine, SwitchPort port, bool failed) override {
-    const Side side = port.receives ? receiver(port.tor) : sender(port.tor);
-    if (!steered(spine)) return;
-    board_.set_failed({side, index_of(spine)}, failed);
-    faults_.note_change(index_of(spine));
-  }
-  void set_failed_fibres(BundleId bundle, std::size_t fibres) override {
-    board_.set_failed_fibres(bundle, fibres);
-  }
-  void set_unreached(SpineId spine, std::vector<TorId> tors) override {
-    if (steered(spine)) faults_.set_unreached(index_of(spine), std::move(tors));
-  }
 
-  void set_paused(bool paused) override {
-    earlier_moves_ = earlier_moves_ || (paused && !paused_);
-    if (std::exchange(paused_, paused) && !paused) {
-      board_.mark_all();
-      board_.wake_all();
-    }
-    strategy_->set_paused(paused);
+  void observe(Observation observation) override {
+    std::visit([this](auto& news) { take(news); }, observation);
   }
-  void set_pins(Time now, std::span<const Circuit> pins) override {
-    std::vector<Targets::Swap> swaps;
-    swaps.reserve(swaps_.size());
-    for (const auto& [old, fresh] : swaps_) swaps.push_back({cross_connects(old), cross_connects(fresh)});
-    targets_.set_pins(now, cross_connects(pins), std::move(swaps));
-    earlier_moves_ = true;
+  void claim(ClaimChange change) override {
+    std::visit([this](const auto& news) { take(news); }, change);
   }
-  void set_swaps(const std::vector<PinSwap>& swaps) override { swaps_ = swaps; }
-  void set_drained(Time now, const DrainSet& drains) override {
-    if (!drains.without(drains_).empty()) restart_.forget();
-    drains_ = drains;
-    // Drains that come before the first plan may have waited under an earlier planner.
-    drained_.set(now, has_planned_ ? now : kLongAgo, drains_, restart_.spine());
-    earlier_moves_ = true;
+  [[nodiscard]] Progress progress() const override {
+    Progress progress{targets_.left(), earlier_moves_, held_, trials_.rests(), restart_.found()};
+    progress.sparing.orders_count = orders_count_;
+    progress.sparing.room = reroutes_.verdict();
+    return progress;
   }
-  void set_restarting(Time now, std::optional<SpineId> spine) override {
-    restart_.set(now, spine);
-    drained_.set(now, now, drains_, restart_.spine());
-  }
-  void set_room_waits(Time now, std::uint64_t orders_count, const RoomWaits& waits) override {
-    orders_count_ = orders_count;
-    reroutes_.set(now, has_planned_ ? now : kLongAgo, drains_, waits);
-  }
-  [[nodiscard]] Sparing sparing() const override {
-    Sparing found = restart_.found();
-    found.orders_count = orders_count_;
-    found.room = reroutes_.verdict();
-    return found;
-  }
-  void add_target(Time now, std::span<const Change> changes) override {
-    for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
-  }
-  void begin_targets(std::span<const Circuit> earlier) override { targets_.begin(cross_connects(earlier)); }
-  void withdraw_target(std::span<const Change> changes) override {
-    targets_.withdraw(cross_connects(changes));
-    held_due_ = kLongAgo;
-  }
-  void force(std::span<const Circuit> circuits) override { staging_.set_forced(cross_connects(circuits)); }
-  [[nodiscard]] HeldChanges held() const override { return held_; }
-  void enable_trials(bool sees_all_drops) override { trials_.enable(sees_all_drops); }
-  [[nodiscard]] Rests rests() const override { return trials_.rests(); }
-  void skip_trial(Time now, std::span<const Circuit> circuits) override {
-    trials_.excuse(now, cross_connects(circuits));
-  }
-  void set_trial_news(Time now, const TrialNews& news) override {
-    trials_.hear(now, news);
-    if (trials_.any_passed()) targets_.look_again();
-    reroutes_.hear(now, news);
-  }
-  void follow(Time now, std::span<const Change> changes) override {
-    board_.flush(now, board_.all_spines(), unreturned_);
-    for (const CrossConnect& circuit : cross_connects(changes)) board_.connect(circuit);
-    Plan committed;
-    board_.flush(now, board_.all_spines(), committed);
-    items_ += std::ssize(changes);
-  }
-  [[nodiscard]] std::size_t target_left() const override { return targets_.left(); }
-  [[nodiscard]] bool holds_earlier_moves() const override { return earlier_moves_; }
 
   Plan plan(Time now) override {
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
@@ -263,6 +143,126 @@ class StagedPlanner final : public Planner {
   }
 
  private:
+  void take(const seen::Expected& news) {
+    if (fabric_.planner.policy != Policy::kAdaptive) return;
+    const auto load = [&](const Expectation& guess) {
+      board_.row(guess.src).prefetch();
+      board_.ports().prefetch(sender(guess.src));
+    };
+    for_each_ahead<6>(news.guesses, load, [&](const Expectation& guess) {
+      if (guess.src == guess.dst) return;
+      board_.set_guess(guess);
+      ledger_.bars().expect_traffic({guess.src, guess.dst});
+    });
+    items_ += kItemsPerWork * std::ssize(news.guesses);
+  }
+  void take(const seen::Stale& news) {
+    if (!news.stale) peaks_.note_heard(news.tor);
+    board_.set_freshness(kLongAgo, news.tor, news.stale ? Freshness::kStale : Freshness::kFresh);
+  }
+  void take(const seen::Gone& news) {
+    peaks_.note({news.tor});
+    board_.set_freshness(news.since, news.tor, Freshness::kGone);
+  }
+  void take(const seen::Usable& news) {
+    if (!steered(news.spine)) return;
+    const bool was_usable = !holds(board_.conditions().down, index_of(news.spine));
+    if (was_usable && !news.usable && news.spine != restart_.spine()) restart_.forget();
+    if (was_usable != news.usable) faults_.note_change(index_of(news.spine));
+    board_.set_usable(index_of(news.spine), news.usable);
+  }
+  void take(const seen::Faults& news) {
+    // The spine that restarts is out of use already, and its silence must not void what was found.
+    const auto is_news = [&](const LinkFault& fault) {
+      return fault.spine != restart_.spine() && !board_.parts().has(fault);
+    };
+    if (std::ranges::any_of(news.faults, is_news)) restart_.forget();
+    board_.parts().set_faults(news.faults);
+  }
+  void take(const seen::Peaks& news) { peaks_.recall(news.peaks); }
+  void take(const seen::Stalled& news) {
+    if (steered(news.spine)) board_.set_stalled(index_of(news.spine), news.stalled);
+  }
+  void take(const seen::Lit& news) {
+    for_each_ahead<8>(
+        news.circuits,
+        [&](const Circuit& circuit) {
+          if (steered(circuit.spine)) board_.draft().prefetch(circuit.src, index_of(circuit.spine));
+        },
+        [&](const Circuit& circuit) {
+          if (steered(circuit.spine)) board_.confirm({index_of(circuit.spine), circuit.src, circuit.dst});
+        });
+    items_ += std::ssize(news.circuits);
+  }
+  void take(const seen::Stuck& news) {
+    if (steered(news.circuit.spine))
+      board_.set_stuck(news.circuit.dst, index_of(news.circuit.spine), news.stuck);
+  }
+  void take(const seen::FailedPort& news) {
+    const Side side = news.port.receives ? receiver(news.port.tor) : sender(news.port.tor);
+    if (!steered(news.spine)) return;
+    board_.set_failed({side, index_of(news.spine)}, news.failed);
+    faults_.note_change(index_of(news.spine));
+  }
+  void take(const seen::DarkFibres& news) { board_.set_failed_fibres(news.bundle, news.fibres); }
+  void take(seen::Unreached& news) {
+    if (steered(news.spine)) faults_.set_unreached(index_of(news.spine), std::move(news.tors));
+  }
+  void take(const seen::ForeignStage& news) {
+    board_.flush(news.now, board_.all_spines(), unreturned_);
+    for (const CrossConnect& circuit : cross_connects(news.changes)) board_.connect(circuit);
+    Plan committed;
+    board_.flush(news.now, board_.all_spines(), committed);
+    items_ += std::ssize(news.changes);
+  }
+  void take(const seen::TrialsPossible& news) { trials_.enable(news.sees_all_drops); }
+  void take(const seen::TrialReport& report) {
+    trials_.hear(report.now, report.news);
+    if (trials_.any_passed()) targets_.look_again();
+    reroutes_.hear(report.now, report.news);
+  }
+
+  void take(const claimed::Paused& news) {
+    earlier_moves_ = earlier_moves_ || (news.paused && !paused_);
+    if (std::exchange(paused_, news.paused) && !news.paused) {
+      board_.mark_all();
+      board_.wake_all();
+    }
+    strategy_->set_paused(news.paused);
+  }
+  void take(const claimed::Pins& news) {
+    std::vector<Targets::Swap> swaps;
+    swaps.reserve(news.swaps.size());
+    for (const auto& [old, fresh] : news.swaps) swaps.push_back({cross_connects(old), cross_connects(fresh)});
+    targets_.set_pins(news.now, cross_connects(news.pins), std::move(swaps));
+    earlier_moves_ = true;
+  }
+  void take(const claimed::Drains& news) {
+    if (!news.drains.without(drains_).empty()) restart_.forget();
+    drains_ = news.drains;
+    // Drains that come before the first plan may have waited under an earlier planner.
+    drained_.set(news.now, has_planned_ ? news.now : kLongAgo, drains_, restart_.spine());
+    earlier_moves_ = true;
+  }
+  void take(const claimed::RoomForDrains& news) {
+    orders_count_ = news.orders_count;
+    reroutes_.set(news.now, has_planned_ ? news.now : kLongAgo, drains_, news.waits);
+  }
+  void take(const claimed::Restart& news) {
+    restart_.set(news.now, news.spine);
+    drained_.set(news.now, news.now, drains_, restart_.spine());
+  }
+  void take(const claimed::NewSchedule& news) { targets_.begin(cross_connects(news.earlier)); }
+  void take(const claimed::Target& news) {
+    for (const CrossConnect& circuit : cross_connects(news.changes)) targets_.add(news.now, circuit);
+  }
+  void take(const claimed::Withdrawn& news) {
+    targets_.withdraw(cross_connects(news.changes));
+    held_due_ = kLongAgo;
+  }
+  void take(const claimed::LetGo& news) { staging_.set_forced(cross_connects(news.circuits)); }
+  void take(const claimed::SoonBack& news) { trials_.excuse(news.now, cross_connects(news.circuits)); }
+
   [[nodiscard]] Spine index_of(SpineId spine) const { return board_.draft().index_of(spine); }
   [[nodiscard]] bool steered(SpineId spine) const { return index_of(spine) < board_.spines(); }
   [[nodiscard]] std::vector<CrossConnect> cross_connects(const auto& circuits) const {
@@ -375,7 +375,6 @@ class StagedPlanner final : public Planner {
   Staging staging_;
   DrainedPorts drained_;
   Targets targets_;
-  std::vector<PinSwap> swaps_;
   DrainSet drains_;
   RestartRoom restart_{board_, ledger_, staging_, drained_, faults_};
   ReroutingDrains reroutes_{board_, ledger_, peaks_, faults_, staging_.outlook(), trials_.window()};
@@ -384,7 +383,7 @@ class StagedPlanner final : public Planner {
   WholeSpines whole_spines_;
   Pace pace_{fabric_};
   std::int64_t last_work_ = 0;
-  Plan unreturned_;         // What was drafted when follow() was called.
+  Plan unreturned_;         // What was drafted when a foreign stage came.
   std::int64_t items_ = 0;  // Of input since the last plan.
   bool has_planned_ = false;
   bool paused_ = false;

@@ -49,14 +49,14 @@ void Rig::target(const std::vector<Link>& links) {
   std::vector<Change> changes;
   changes.reserve(links.size());
   for (const Link& link : links) changes.push_back({spine(link.spine), TorId(link.src), TorId(link.dst)});
-  planner().add_target(now_, changes);
+  planner().claim(claimed::Target{now_, changes});
 }
 
 void Rig::pin(const std::vector<Link>& links) {
   std::vector<Circuit> pins;
   pins.reserve(links.size());
   for (const Link& link : links) pins.push_back(circuit(link));
-  planner().set_pins(now_, pins);
+  planner().claim(claimed::Pins{now_, pins});
 }
 
 Planner& Rig::planner() {
@@ -93,7 +93,7 @@ std::int64_t Rig::circuits(int src, int dst) const { return circuits_of(wiring_,
 
 void Rig::step() {
   for (; !lighting_.empty() && lighting_.front().first <= now_; lighting_.pop_front()) {
-    planner().lit(std::array{lighting_.front().second});
+    planner().observe(seen::Lit{{lighting_.front().second}});
   }
   if (now_ < next_plan_) return;
   Plan plan = planner_->plan(now_);

@@ -296,7 +296,7 @@ Time DemandTable::look_ahead(Time now, Policy policy) {
   const Forecaster::Slice slice = forecasts_->advance(now, reader());
   guesses_.take(slice.news);
   if (planner_ == nullptr || slice.news.empty()) return slice.next;
-  planner_->set_expected(now, slice.news);
+  planner_->observe(seen::Expected{slice.news});
   return now;
 }
 
@@ -372,7 +372,7 @@ LinkFaults DemandTable::list_faults() const {
 void DemandTable::set_faults(LinkFaults faults) {
   if (faults == faults_) return;
   faults_ = std::move(faults);
-  if (planner_ != nullptr) planner_->set_faults(faults_);
+  if (planner_ != nullptr) planner_->observe(seen::Faults{faults_});
 }
 
 void DemandTable::set_stale(Time now, HostId host, bool stale) {
@@ -403,7 +403,8 @@ void DemandTable::tell_freshness(HostId id) {
   if (planner_ == nullptr) return;
   const Host& host = hosts_[id];
   for (const TorId tor : site_.layout.tors_of(id)) {
-    host.gone ? planner_->set_gone(host.gone_at, tor) : planner_->set_stale(tor, host.stale);
+    host.gone ? planner_->observe(seen::Gone{host.gone_at, tor})
+              : planner_->observe(seen::Stale{tor, host.stale});
     if (!host.stale) news_.push_back(rows_[tor].row.view());
   }
 }
@@ -411,16 +412,16 @@ void DemandTable::tell_freshness(HostId id) {
 void DemandTable::feed(Time now, Planner* planner) {
   planner_ = planner;
   if (planner == nullptr) return;
-  planner->set_faults(faults_);
-  planner->recall_peaks(peaks_);
+  planner->observe(seen::Faults{faults_});
+  planner->observe(seen::Peaks{peaks_});
   for (const TorId tor : rows_.ids()) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
-    if (host.stale) planner->set_stale(tor, true);
-    if (host.gone) planner->set_gone(host.gone_at, tor);
+    if (host.stale) planner->observe(seen::Stale{tor, true});
+    if (host.gone) planner->observe(seen::Gone{host.gone_at, tor});
     if (!host.gone && has_row(tor)) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);
-  planner->set_expected(now, guesses_.all());
+  planner->observe(seen::Expected{guesses_.all()});
 }
 
 IdVector<TorId, DemandTable::TorTraffic> DemandTable::traffic() const {

@@ -24,7 +24,7 @@ void RestKeeper::inform(Time now, Planner& planner, const CommittedState& state)
       news.behind.push_back(spine);
     }
   }
-  planner.set_trial_news(now, news);
+  planner.observe(seen::TrialReport{now, news});
 }
 
 Time RestKeeper::send(Time now, Rests rests, Outbox& out) {

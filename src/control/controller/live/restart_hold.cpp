@@ -9,7 +9,7 @@ std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Plann
   client_ = client;
   asked_at_ = now;
   if (planner == nullptr) return "the leader is not planning, and so cannot tell whether its traffic fits";
-  const Sparing found = planner->sparing();
+  const Sparing found = planner->progress().sparing;
   if (told_ != spine || found.asked_at != told_at_)
     return "the leader has yet to see whether its traffic fits";
   if (found.senders == 0) return "";
@@ -20,7 +20,7 @@ std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Plann
 void RestartHold::advance(Time now, Planner* planner) {
   if (now >= asked_at_ + kLasts) spine_.reset();
   if (planner == nullptr || told_ == spine_) return;
-  planner->set_restarting(told_at_ = now, told_ = spine_);
+  planner->claim(claimed::Restart{told_at_ = now, told_ = spine_});
 }
 
 }  // namespace heliostat

@@ -64,7 +64,7 @@ void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
                  [&](const StageEntry& staged) {
                    count_committed();
-                   if (following_) planner_->follow(now, staged.stage.changes);
+                   if (following_) planner_->observe(seen::ForeignStage{now, staged.stage.changes});
                    if (builds_a_misfit(staged.stage) || any_job_swaps()) renew_locked(now);
                    staged.step ? player_.step_committed(now, staged.stage.changes, true)
                                : player_.stage_committed(now, staged.stage.changes);
@@ -115,30 +115,32 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
   if (std::exchange(target_open_, false) || withdrew) drain_earlier_moves();
   if (state_.facts().paused && !paused_) {
     drain_earlier_moves();
-    if (planner_) planner_->set_paused(true);  // Ahead of the first step.
+    if (planner_) tell_paused(true);  // Ahead of the first step.
   }
   player_.begin(now, entry);
   no_fibre_.reset();
   job_in_way_.reset();
 }
 
-void Rollout::tell_pins(Time now) {
-  planner_->set_swaps(swaps_);
-  planner_->set_pins(now, locked_);
+void Rollout::tell_paused(bool paused) {
+  if (std::exchange(told_paused_, paused) != paused) planner_->claim(claimed::Paused{paused});
 }
 
+void Rollout::tell_pins(Time now) { planner_->claim(claimed::Pins{now, locked_, swaps_}); }
+
 void Rollout::tell_drains(Time now) {
-  if (planner_) planner_->set_drained(now, state_.facts().drains);
+  if (planner_) planner_->claim(claimed::Drains{now, state_.facts().drains});
   tell_room_waits(now);
 }
 
 void Rollout::tell_room_waits(Time now) {
-  if (planner_) planner_->set_room_waits(now, state_.facts().orders_count, state_.room_waits());
+  if (planner_)
+    planner_->claim(claimed::RoomForDrains{now, state_.facts().orders_count, state_.room_waits()});
 }
 
 RoomVerdict Rollout::room_verdict() const {
   if (!planner_) return {};
-  Sparing found = planner_->sparing();
+  Sparing found = planner_->progress().sparing;
   return found.orders_count == state_.facts().orders_count ? std::move(found.room) : RoomVerdict();
 }
 
@@ -325,7 +327,7 @@ Time Rollout::plan(Time now) {
   if (now < plan_from_) return plan_from_;
   if (uncommitted_ >= kMostUncommitted) return kNever;
   Time next = kNever;
-  planner_->set_paused(following_ || state_.facts().paused);
+  tell_paused(following_ || state_.facts().paused);
   if (!being_planned_) {
     Plan plan = planner_->plan(now);
     next = plan.next;
@@ -362,7 +364,7 @@ Time Rollout::plan(Time now) {
         std::max(being_planned_->planned_at + (behind_ ? 0s : site_.fabric.control.batch), now + 1us);
     propose(*std::exchange(being_planned_, std::nullopt));
   }
-  if (draining_ && !planner_->holds_earlier_moves()) {
+  if (draining_ && !planner_->progress().holds_earlier_moves) {
     draining_ = false;
     orphans_ = uncommitted_;
   }
@@ -384,7 +386,7 @@ std::vector<Circuit> Rollout::take_unneeded(Time planned_at) {
 // The planner counts waiting pins too, which are no part of the target. It must have nothing else left: the
 // wiring also matches the target just before one step moves a port and the next moves it back.
 bool Rollout::is_target_reached(Time now) {
-  const std::size_t left = planner_->target_left();
+  const std::size_t left = planner_->progress().target_left;
   if (left == 0) return true;
   if (target_entries_ > 0 || until_pins_commit_ > 0 || now < compare_target_from_) return false;
   compare_target_from_ = now + site_.fabric.control.stuck_after;
@@ -394,7 +396,7 @@ bool Rollout::is_target_reached(Time now) {
   // return counts as one change too, so all that it has left must be seen waiting.
   const bool may_have_moved =
       !state_.facts().paused &&
-      std::cmp_equal(left, std::ranges::count(*planner_->held(), false, &HeldChange::for_drain));
+      std::cmp_equal(left, std::ranges::count(*planner_->progress().held, false, &HeldChange::for_drain));
   return std::ranges::all_of(state_.intents().open(), [&](const Intent& intent) {
     const auto [spine, src, dst] = intent.change;
     return may_have_moved ? !state_.intents().waits(spine, src) : state_.wiring()[spine].dst_of(src) == dst;
@@ -421,8 +423,9 @@ void Rollout::start_planner(Time now) {
   // Each real ToR chooses for itself whether it relays, so the planner must not count on any.
   if (for_real_tors_) planned_with_.data_plane.relay_over_circuits = false;
   planner_ = planners_(planned_with_, state_.wiring(), now);
-  planner_->set_paused(following_ || state_.facts().paused);
-  planner_->enable_trials(!for_real_tors_);
+  told_paused_ = false;
+  tell_paused(following_ || state_.facts().paused);
+  planner_->observe(seen::TrialsPossible{!for_real_tors_});
   knows_switches_ = false;
   restart_.planner_started();
   demand_.feed(now, planner_.get());

@@ -40,13 +40,14 @@ class Rollout {
   Time advance(Time now);
   // Call after advance(). Returns when to call both again.
   Time send_rests(Time now, Outbox& out) {
-    return rests_.send(now, planner_ ? planner_->rests() : nullptr, out);
+    return rests_.send(now, planner_ ? planner_->progress().rests : nullptr, out);
   }
   void end_rests(Outbox& out) { rests_.end(out); }
   [[nodiscard]] bool is_trying() const { return rests_.watches(); }
   // Whether a removal is being tried, or one that waits may be at any moment.
   [[nodiscard]] bool may_try() const {
-    return rests_.watches() || !state_.room_waits().empty() || (planner_ && !planner_->held()->empty());
+    return rests_.watches() || !state_.room_waits().empty() ||
+           (planner_ && !planner_->progress().held->empty());
   }
   // Starts no step until the state has left this revision. So none follows the entry that replaces its
   // schedule into the log.
@@ -97,6 +98,7 @@ class Rollout {
   void tell_drains(Time now);
   void tell_room_waits(Time now);
   void renew_locked(Time now);
+  void tell_paused(bool paused);
   void tell_pins(Time now);
   [[nodiscard]] bool builds_a_misfit(const Stage& stage) const;
   [[nodiscard]] bool any_job_swaps() const;
@@ -126,6 +128,7 @@ class Rollout {
   std::map<Time, std::vector<Circuit>> unneeded_;  // By when their stages were planned.
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
   bool more_ready_ = false;
+  bool told_paused_ = false;
   bool knows_switches_ = false;  // The planner does.
   Time plan_from_ = kLongAgo;
   Time exact_from_ = kLongAgo;  // The rates in the rows are exact from then, for a few report periods.

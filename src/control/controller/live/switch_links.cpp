@@ -106,18 +106,18 @@ void SwitchLinks::update_twins() {
   });
 }
 
-void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& before,
+void SwitchLinks::pass_on_news(Time /*now*/, SpineId spine, const SwitchStatus& before,
                                const SwitchStatus& status) {
   if (before.stuck != status.stuck) {
     for (const Circuit& circuit : before.stuck) {
-      if (!std::ranges::binary_search(status.stuck, circuit)) planner_->set_stuck(now, circuit, false);
+      if (!std::ranges::binary_search(status.stuck, circuit)) planner_->observe(seen::Stuck{circuit, false});
     }
     for (const Circuit& circuit : status.stuck) {
-      if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
+      if (!std::ranges::binary_search(before.stuck, circuit)) planner_->observe(seen::Stuck{circuit, true});
     }
   }
   if (before.failed_fibres != status.failed_fibres) tell_failed_fibres(spine, before.failed_fibres);
-  planner_->lit(status.lit);
+  if (!status.lit.empty()) planner_->observe(seen::Lit{status.lit});
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
   if (before.sequence == 0 || (before.boot == status.boot && status.sequence == before.sequence + 1)) return;
@@ -128,7 +128,7 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
     if (circuit.dst != kNoTor && speaks_of(circuit) && !std::ranges::binary_search(status.dark, src))
       all.push_back(circuit);
   }
-  planner_->lit(all);
+  planner_->observe(seen::Lit{all});
 }
 
 void SwitchLinks::update_unreached(SpineId spine) {
@@ -144,7 +144,7 @@ void SwitchLinks::update_unreached(SpineId spine) {
 void SwitchLinks::set_unreached(SpineId spine, std::vector<TorId> tors) {
   if (tors == links_[spine].unreached) return;
   links_[spine].unreached = tors;
-  if (planner_ != nullptr) planner_->set_unreached(spine, std::move(tors));
+  if (planner_ != nullptr) planner_->observe(seen::Unreached{spine, std::move(tors)});
 }
 
 // A switch that the leader does not hear may serve the ToRs as before. One that is heard, and says that it
@@ -178,7 +178,7 @@ void SwitchLinks::tell_failed_fibres(SpineId spine, std::span<const FailedFibres
   for (const FailedFibres fibres : links_[spine].status.failed_fibres) counts[fibres.bundle] = fibres.count;
   for (const auto& [bundle, count] : counts) {
     if (bundle.value < cabling_.bundle_count() && cabling_.ends(bundle).spine == spine)
-      planner_->set_failed_fibres(bundle, std::min(count, cabling_.capacity(bundle)));
+      planner_->observe(seen::DarkFibres{bundle, std::min(count, cabling_.capacity(bundle))});
   }
 }
 
@@ -230,7 +230,7 @@ void SwitchLinks::update_useless(SpineId spine) {
   std::vector<SwitchPort> flipped;
   std::ranges::set_symmetric_difference(before, link.useless, std::back_inserter(flipped));
   for (const SwitchPort port : flipped)
-    planner_->set_failed(spine, port, std::ranges::binary_search(link.useless, port));
+    planner_->observe(seen::FailedPort{spine, port, std::ranges::binary_search(link.useless, port)});
 }
 
 void SwitchLinks::disconnected(Time now, SpineId spine) {
@@ -254,7 +254,7 @@ void SwitchLinks::update_usable(Time now, SpineId spine) {
   if (std::exchange(link.usable, usable) == usable) return;
   cut_.set_serving(spine, usable);
   update_unreached(spine);
-  if (planner_ != nullptr) planner_->set_usable(spine, usable);
+  if (planner_ != nullptr) planner_->observe(seen::Usable{spine, usable});
 }
 
 bool SwitchLinks::commandable(SpineId spine) const {
@@ -351,13 +351,13 @@ Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
   if (step.ask) out.send(node_of(spine), command_for(spine));
   if (step.stalled) {
     out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));
-    if (planner_ != nullptr) planner_->set_stalled(spine, true);
+    if (planner_ != nullptr) planner_->observe(seen::Stalled{spine, true});
   }
   return step.next;
 }
 
 void SwitchLinks::end_stall(SpineId spine) {
-  if (stalls_.reset(spine) && planner_ != nullptr) planner_->set_stalled(spine, false);
+  if (stalls_.reset(spine) && planner_ != nullptr) planner_->observe(seen::Stalled{spine, false});
 }
 
 void SwitchLinks::send_whole(Time now, SpineId spine, Outbox& out) {
@@ -372,16 +372,16 @@ void SwitchLinks::send_whole(Time now, SpineId spine, Outbox& out) {
   out.send(node_of(spine), std::move(command));
 }
 
-void SwitchLinks::feed(Time now, Planner* planner) {
+void SwitchLinks::feed(Time /*now*/, Planner* planner) {
   planner_ = planner;
   if (planner == nullptr) return;
   for (const SpineId spine : state_.wiring().spines()) {
-    planner->set_usable(spine, links_[spine].usable);
-    planner->set_stalled(spine, stalls_.stalled(spine));
-    planner->set_unreached(spine, links_[spine].unreached);
-    for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
+    planner->observe(seen::Usable{spine, links_[spine].usable});
+    planner->observe(seen::Stalled{spine, stalls_.stalled(spine)});
+    planner->observe(seen::Unreached{spine, links_[spine].unreached});
+    for (const Circuit& circuit : links_[spine].status.stuck) planner->observe(seen::Stuck{circuit, true});
     tell_failed_fibres(spine, {});
-    for (const SwitchPort port : links_[spine].useless) planner->set_failed(spine, port, true);
+    for (const SwitchPort port : links_[spine].useless) planner->observe(seen::FailedPort{spine, port, true});
   }
 }
 

@@ -59,13 +59,13 @@ bool Executor::schedule_began() {
   withheld_.clear();
   behind_jobs_.clear();
   forced_.schedule = false;
-  if (planner_ != nullptr) planner_->begin_targets({});
-  if (planner_ == nullptr || planner_->target_left() == 0) return false;
+  if (planner_ != nullptr) planner_->claim(claimed::NewSchedule{});
+  if (planner_ == nullptr || planner_->progress().target_left == 0) return false;
   std::vector<Change> ports;
   for (const SpineId spine : state_.wiring().spines()) {
     for (const TorId src : state_.wiring()[spine].tors()) ports.push_back({spine, src, kNoTor});
   }
-  planner_->withdraw_target(ports);
+  planner_->claim(claimed::Withdrawn{std::move(ports)});
   return true;
 }
 
@@ -76,8 +76,8 @@ void Executor::step_committed(Time now, const TargetEntry& step) {
   const auto crosses_job = [&](const Change& change) { return clash_with_jobs(state_, change).has_value(); };
   if (!behind_jobs_.empty() || std::ranges::any_of(step.changes, crosses_job)) find_those_behind_jobs();
   if (!offered_) return;
-  planner_->skip_trial(now, coming_.soon_replaced(state_, step));
-  if (withheld_.empty() && behind_jobs_.empty()) return planner_->add_target(now, step.changes);
+  planner_->claim(claimed::SoonBack{now, coming_.soon_replaced(state_, step)});
+  if (withheld_.empty() && behind_jobs_.empty()) return planner_->claim(claimed::Target{now, step.changes});
   const Intents& intents = state_.intents();
   for (const Intent& intent : intents.open()) {
     const auto [spine, src, dst] = intent.change;
@@ -85,16 +85,16 @@ void Executor::step_committed(Time now, const TargetEntry& step) {
   }
   std::ranges::sort(withheld_);
   withheld_.erase(std::ranges::unique(withheld_).begin(), withheld_.end());
-  planner_->withdraw_target(open_at(withheld_));
+  planner_->claim(claimed::Withdrawn{open_at(withheld_)});
 }
 
 bool Executor::unpinned(std::span<const Circuit> pins) {
-  if (planner_ == nullptr || planner_->target_left() == 0) return false;
+  if (planner_ == nullptr || planner_->progress().target_left == 0) return false;
   std::vector<Change> ports;
   for (const auto& [spine, src, dst] : pins) {
     if (state_.steers(spine) && !state_.intents().is_open(spine, src)) ports.push_back({spine, src, dst});
   }
-  planner_->withdraw_target(ports);
+  planner_->claim(claimed::Withdrawn{std::move(ports)});
   return true;
 }
 
@@ -111,7 +111,7 @@ void Executor::find_those_behind_jobs() {
 void Executor::locked_changed() {
   find_those_behind_jobs();
   if (!offered_ || behind_jobs_.empty()) return;
-  planner_->withdraw_target(open_at(behind_jobs_));
+  planner_->claim(claimed::Withdrawn{open_at(behind_jobs_)});
   withheld_ = ports_in_either(withheld_, behind_jobs_);
 }
 
@@ -134,13 +134,13 @@ bool Executor::advance(Time now, const StagedSteps& fibres) {
       if (!std::ranges::binary_search(withheld, std::pair(intent.change.spine, intent.change.src)))
         changes.push_back(intent.change);
     }
-    planner_->begin_targets(state_.intents().circuits().circuits());
-    planner_->add_target(kLongAgo, changes);
+    planner_->claim(claimed::NewSchedule{state_.intents().circuits().circuits()});
+    planner_->claim(claimed::Target{kLongAgo, changes});
   } else if (planner_ != nullptr && withheld != withheld_) {
     const std::vector<Change> stopped = open_at(ports_only_in(withheld, withheld_));
     withdrew = !stopped.empty();
-    planner_->withdraw_target(stopped);
-    planner_->add_target(kLongAgo, open_at(ports_only_in(withheld_, withheld)));
+    planner_->claim(claimed::Withdrawn{stopped});
+    planner_->claim(claimed::Target{kLongAgo, open_at(ports_only_in(withheld_, withheld))});
   }
   withheld_ = std::move(withheld);
   if (planner_ != nullptr &&
@@ -208,7 +208,7 @@ void Executor::renew_forced(Time now, const StagedSteps& fibres) {
   if (force_at_ == kLongAgo) forced_at_ = now;
   force_at_ = now + state_.fabric().control.stuck_after;
   std::vector<Change> forcing;
-  const HeldChanges all = planner_->held();
+  const HeldChanges all = planner_->progress().held;
   for (const HeldChange& held : *all) {
     if (has_waited_enough(now, held) && is_forced(held)) forcing.push_back(held.change);
   }
@@ -219,11 +219,11 @@ void Executor::renew_forced(Time now, const StagedSteps& fibres) {
   }
   std::ranges::sort(let_go);
   let_go.erase(std::ranges::unique(let_go).begin(), let_go.end());
-  if (std::exchange(let_go_, let_go) != let_go) planner_->force(let_go);
+  if (std::exchange(let_go_, let_go) != let_go) planner_->claim(claimed::LetGo{let_go});
 }
 
 std::size_t Executor::left() const {
-  return withheld_.size() + (planner_ != nullptr ? planner_->target_left() : 0);
+  return withheld_.size() + (planner_ != nullptr ? planner_->progress().target_left : 0);
 }
 
 std::string Executor::why_withheld() const {
@@ -238,7 +238,7 @@ std::string Executor::why_withheld() const {
 
 bool Executor::has_judged_all() const {
   const auto judged = [](const HeldChange& held) { return held.for_drain || held.wait != Wait::kTurn; };
-  return planner_ == nullptr || std::ranges::all_of(*planner_->held(), judged);
+  return planner_ == nullptr || std::ranges::all_of(*planner_->progress().held, judged);
 }
 
 void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) const {
@@ -258,7 +258,7 @@ void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) c
       blocked.add(change, [&] { return clash->why; });
   }
   if (planner_ == nullptr) return;
-  const HeldChanges all = planner_->held();
+  const HeldChanges all = planner_->progress().held;
   for (const HeldChange& held : *all) {
     if (held.for_drain != of_drains || held.wait == Wait::kTrial || ends_by_itself(held.wait)) continue;
     if (!is_blocked(now, held) && !std::ranges::binary_search(inherited_, held.change)) continue;
@@ -272,7 +272,7 @@ void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) c
 
 std::string Executor::why_drain_waits(const Drain& part) const {
   if (planner_ == nullptr) return "";
-  const HeldChanges all = planner_->held();
+  const HeldChanges all = planner_->progress().held;
   for (const HeldChange& held : *all) {
     if (!held.for_drain || held.wait == Wait::kTurn || !held.darkens ||
         !part.covers(state_.cabling(), *held.darkens))
