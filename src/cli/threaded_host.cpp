@@ -1,5 +1,6 @@
 #include "cli/threaded_host.h"
 
+#include <atomic>
 #include <future>
 
 #include "base/check.h"
@@ -8,73 +9,63 @@
 #include "emulation/host/emulated_driver.h"
 #include "emulation/host/emulator.h"
 #include "runtime/clients/client_thread.h"
+#include "runtime/net/link_rules.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kLeastTorsForThread = 16;
-// Waking a thread costs more than most of what it would be woken for, so each looks this often by itself.
-constexpr Duration kLookPeriod = 2ms;
 constexpr Duration kEmulatorLag = 500us;
 
-// A message from a peer or, without one, the loss of its connection.
-struct PeerNews {
-  NodeId peer;
-  std::optional<Message> message;
+// Waking a thread costs more than most of what it would be woken for, so each looks by itself at what the
+// other has done: often while there is traffic, and otherwise seldom.
+class LookPeriod {
+ public:
+  static constexpr Duration kBusy = 2ms;
+
+  [[nodiscard]] bool is_busy(Time now) const { return now < busy_until_.load(std::memory_order_relaxed); }
+  [[nodiscard]] Time next_look(Time now) const { return now + (is_busy(now) ? kBusy : kAtRest); }
+  void note_traffic(Time now) { busy_until_.store(now + kBusyAfterTraffic, std::memory_order_relaxed); }
+
+ private:
+  static constexpr Duration kAtRest = 32ms;
+  static constexpr Duration kBusyAfterTraffic = 1s;
+
+  std::atomic<Time> busy_until_ = kLongAgo;
 };
 
-// A demand-aware switch or a gateway has one connection to a host, which is the agent's. So their frames pass
-// through it.
-struct FrameRelay {
-  Handoff<PeerNews> inward;
-  Handoff<Envelope> outward;
-};
+bool is_traffic(const Message& message) {
+  const auto* frames = std::get_if<Frames>(&message);
+  return frames != nullptr ? !frames->traffic.empty() : std::holds_alternative<IngressRequest>(message);
+}
 
 class AgentThreadNode final : public Node {
  public:
-  AgentThreadNode(const Site& site, HostId host, const Boot& boot, HostChannel& channel, FrameRelay& relay,
-                  Runtime& emulator)
-      : agent(make_emulated_agent(site, host, boot, channel)), relay_(relay), emulator_(emulator) {}
+  AgentThreadNode(const Site& site, HostId host, const Boot& boot, HostChannel& channel,
+                  const LookPeriod& looks)
+      : agent(make_emulated_agent(site, host, boot, channel)), looks_(looks) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
-    if (!Emulator::handles(message)) return agent.receive(now, from, std::move(message), out);
-    wake_emulator_ |= is_urgent(message);
-    relay_.inward.put({from, std::move(message)});
+    agent.receive(now, from, std::move(message), out);
   }
-
-  void disconnected(Time now, NodeId peer) override {
-    agent.disconnected(now, peer);
-    relay_.inward.put({peer});
-  }
-
+  void disconnected(Time now, NodeId peer) override { agent.disconnected(now, peer); }
   void kept(Time now, KeptPart part, std::string_view bytes) override { agent.kept(now, part, bytes); }
-
-  Time tick(Time now, Outbox& out) override {
-    const Time next = agent.tick(now, out);
-    out.flush();
-    std::ranges::move(relay_.outward.take(), std::back_inserter(out.messages));
-    if (std::exchange(wake_emulator_, false)) emulator_.post([] {});
-    return std::min(next, now + kLookPeriod);
-  }
+  Time tick(Time now, Outbox& out) override { return std::min(agent.tick(now, out), looks_.next_look(now)); }
 
   TorAgent agent;
 
  private:
-  FrameRelay& relay_;
-  Runtime& emulator_;
-  bool wake_emulator_ = false;
+  const LookPeriod& looks_;
 };
 
 class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
  public:
   EmulatorThreadNode(const Cluster& cluster, HostId host, const Boot& boot, Runtime& runtime,
                      std::unique_ptr<Runtime> agent_runtime, CoreChoice agent_cores)
-      : fabric_(cluster.site->fabric),
-        has_gateways_(cluster.count(Role::kGateway) > 0),
-        channel_(*cluster.site, host),
+      : channel_(*cluster.site, host),
         emulator_(*cluster.site, host, boot, channel_, *this, kEmulatorLag, Timing::kReal),
-        agent_(*cluster.site, host, boot, channel_, relay_, runtime),
+        agent_(*cluster.site, host, boot, channel_, looks_),
         agent_transport_(agent_runtime->transport()),
         thread_(std::move(agent_runtime)) {
     thread_.start([this, &cluster, id = node_of(host), cores = std::move(agent_cores)](Runtime& own) {
@@ -91,7 +82,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
       on_agent_thread([&] { counters = agent_transport_.usage().net; });
       return counters;
     };
-    if (!has_gateways_) return;
+    if (cluster.count(Role::kGateway) == 0) return;
     runtime.transport().handlers.other_detours = [this] {
       std::vector<SpineId> detours;
       on_agent_thread([&] { detours = agent_transport_.detours(); });
@@ -100,6 +91,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
   }
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    if (is_traffic(message)) note_traffic(now);
     emulator_.receive(now, from, std::move(message), out);
   }
   void disconnected(Time now, NodeId peer) override { emulator_.disconnected(now, peer); }
@@ -107,18 +99,11 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
   [[nodiscard]] bool ready_to_stop() const override { return emulator_.ready_to_stop(); }
 
   Time tick(Time now, Outbox& out) override {
-    for (auto& [peer, message] : relay_.inward.take())
-      message ? emulator_.receive(now, peer, *std::move(message), out) : emulator_.disconnected(now, peer);
     const Time next = emulator_.tick(now, out);
-    std::erase_if(out.messages, [&](Envelope& envelope) {
-      if (!goes_by_agent(envelope.peer)) return false;
-      if (is_urgent(envelope.message)) agent_due_ = now;
-      outward_.push_back(std::move(envelope));
-      return true;
-    });
-    relay_.outward.put_all(outward_);
-    if (std::exchange(agent_due_, kNever) < now + kLookPeriod) thread_.post([] {});
-    return std::min(next, now + kLookPeriod);
+    if (std::ranges::any_of(out.messages, is_traffic, &Envelope::message)) note_traffic(now);
+    const Time next_look = looks_.next_look(now);
+    if (std::exchange(agent_due_, kNever) < next_look) thread_.post([] {});
+    return std::min(next, next_look);
   }
 
   void measure(Time now, std::vector<Metric>& metrics) const override { emulator_.measure(now, metrics); }
@@ -139,19 +124,16 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
     done.wait();
   }
 
-  [[nodiscard]] bool goes_by_agent(NodeId peer) const {
-    return peer.role == Role::kSwitch &&
-           (has_gateways_ || fabric_.kind_of(SpineId(peer.index)) == SpineKind::kDemandAware);
+  void note_traffic(Time now) {
+    if (!looks_.is_busy(now)) agent_due_ = now;
+    looks_.note_traffic(now);
   }
 
-  const Fabric& fabric_;
-  bool has_gateways_;
   HostChannel channel_;
-  FrameRelay relay_;
+  LookPeriod looks_;
   Emulator emulator_;
   AgentThreadNode agent_;
   Transport& agent_transport_;
-  std::vector<Envelope> outward_;
   Time agent_due_ = kNever;
   ClientThread thread_;  // Last, so that it stops first.
 };
@@ -159,6 +141,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
 }  // namespace
 
 bool wants_agent_thread(const Cluster& cluster, HostId host, std::size_t cores) {
+  if (gateways_for(cluster, Connections::kWithoutControl).first > 0) return true;
   return cores > 1 && cluster.site->layout.emulated() &&
          cluster.site->layout.tors_of(host).size() >= kLeastTorsForThread;
 }

@@ -6,7 +6,8 @@
 
 namespace heliostat {
 
-// Whether the host has enough ToRs, and the process enough cores, for a second thread to pay.
+// Every host has one where frames take other gateways than control. Otherwise it needs enough ToRs, and the
+// process enough cores, for a second thread and its connections to pay.
 bool wants_agent_thread(const Cluster& cluster, HostId host, std::size_t cores);
 
 class ThreadedHost : public Node {

@@ -2,11 +2,11 @@
 
 #include "live/live_fixture.h"
 #include "runtime/net/gateway_choice.h"
+#include "runtime/net/link_rules.h"
 
 namespace heliostat {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
 
 constexpr NodeId gateway(std::uint32_t index) { return {Role::kGateway, index}; }
@@ -19,14 +19,14 @@ void check_times(GatewayChoice& choice, int count, std::optional<NodeId> hearing
 }
 
 GatewayChoice at_home() {
-  GatewayChoice choice(HostId(0), 3);
+  GatewayChoice choice(HostId(0), {0, 3});
   check_times(choice, 100, gateway(0));
   return choice;
 }
 
 TEST(GatewayChoice, TheHostsOfADeadGatewaySpreadOverAllOthers) {
   std::set<NodeId> seconds;
-  for (int host = 2; host < 20; host += 5) seconds.insert(gateway_of(HostId(host), 1, 5));
+  for (int host = 2; host < 20; host += 5) seconds.insert(gateway_of(HostId(host), 1, {0, 5}));
   EXPECT_THAT(seconds, ElementsAre(gateway(0), gateway(1), gateway(3), gateway(4)));
 }
 
@@ -163,14 +163,14 @@ TEST(GatewayChoice, TakesNoAnswerFromBeforeTheSilence) {
 }
 
 TEST(GatewayChoice, AsksSeldomWhileGatewaysAreTooBusyToAnswer) {
-  GatewayChoice choice(HostId(0), 45);
+  GatewayChoice choice(HostId(0), {0, 45});
   std::set<std::optional<NodeId>> asked;
   for (int check = 0; check < 320; ++check, choice.check()) asked.insert(choice.candidate());
   EXPECT_LE(asked.size(), 12);
 }
 
 TEST(GatewayChoice, WaitsForAnOnlyGateway) {
-  GatewayChoice choice(HostId(3), 1);
+  GatewayChoice choice(HostId(3), {0, 1});
   check_times(choice, 200);
   EXPECT_EQ(choice.current(), gateway(0));
   EXPECT_EQ(choice.candidate(), std::nullopt);
@@ -182,7 +182,6 @@ TEST(GatewayChoice, LeavesAGatewayThatHasLostTheSwitch) {
   EXPECT_EQ(choice.candidate(), gateway(1));
   choice.heard(gateway(1));
   EXPECT_EQ(choice.current(), gateway(1));
-  EXPECT_TRUE(choice.forced());
 }
 
 TEST(GatewayChoice, AsksEverMoreSeldomForASwitchThatNoGatewayHears) {
@@ -201,7 +200,7 @@ TEST(GatewayChoice, AsksEverMoreSeldomForASwitchThatNoGatewayHears) {
 // How many checks a host of 47 gateways takes to come to the last, when each answers that it lacks the
 // switch.
 int checks_to_try_all(void (GatewayChoice::*answer)(NodeId)) {
-  GatewayChoice choice(HostId(0), 47);
+  GatewayChoice choice(HostId(0), {0, 47});
   check_times(choice, 100, gateway(0));
   (choice.*answer)(gateway(0));
   int checks = 0;
@@ -234,7 +233,7 @@ TEST(GatewayChoice, AsksEverMoreSeldomIfNoGatewayHearsAnySwitch) {
 }
 
 TEST(GatewayChoice, ANewHostTriesAFewOthersAsSoonAsItsHomeRefusesIt) {
-  GatewayChoice choice(HostId(0), 9);
+  GatewayChoice choice(HostId(0), {0, 9});
   std::set<NodeId> tried;
   choice.lost(gateway(0));
   for (int refusals = 0; refusals < 20; ++refusals) {
@@ -334,10 +333,27 @@ TEST_F(GatewayTest, TellsAClientThatAGatewayRefusesIt) {
 TEST_F(GatewayTest, AHostMovesWhenItsGatewayDiesAndComesBackLater) {
   expect_exchange_through(home_);
   kill(home_);
-  ASSERT_TRUE(eventually([&] { return !spine_.lost.empty() && !host_.lost.empty(); }));
-  EXPECT_THAT(spine_.lost, Contains(kHost));
   expect_exchange_through(other_);
   expect_exchange_through(start(gateway(0)));
+}
+
+// Bug 4003.
+TEST_F(GatewayTest, WhatADeadGatewayHeldGoesByAnotherAndNeitherEndIsTold) {
+  expect_exchange_through(home_);
+  ASSERT_TRUE(eventually([&] { return host_.transport->detours().empty(); }));
+  home_.paused = true;
+  for (const std::uint64_t number : first_numbers(50)) {
+    host_.transport->send(kSwitch, numbered<Uplink>(number));
+    spine_.transport->send(kHost, numbered<Downlink>(number));
+  }
+  host_.step();
+  spine_.step();
+  kill(home_);
+  ASSERT_TRUE(eventually([&] { return spine_.heard.size() >= 50 && host_.heard.size() >= 50; }));
+  EXPECT_EQ(spine_.numbers_from<Uplink>(kHost), first_numbers(50));
+  EXPECT_EQ(host_.numbers_from<Downlink>(kSwitch), first_numbers(50));
+  EXPECT_THAT(host_.lost, testing::IsEmpty());
+  EXPECT_THAT(spine_.lost, testing::IsEmpty());
 }
 
 TEST_F(GatewayTest, AHostReturnsHomeWithNothingLostOrReordered) {
@@ -360,7 +376,7 @@ TEST_F(GatewayTest, AHostReturnsHomeWithNothingLostOrReordered) {
   ASSERT_TRUE(eventually([&] { return spine_.heard.size() == sent && host_.heard.size() == sent; }));
   EXPECT_EQ(spine_.numbers_from<Uplink>(kHost), first_numbers(sent));
   EXPECT_EQ(host_.numbers_from<Downlink>(kSwitch), first_numbers(sent));
-  EXPECT_THAT(host_.lost, testing::Not(Contains(kSwitch)));
+  EXPECT_THAT(host_.lost, testing::IsEmpty());
   EXPECT_THAT(spine_.lost, testing::IsEmpty());
 }
 
@@ -391,12 +407,76 @@ TEST_F(GatewayTest, FramesThatWereHeldUpInTheOldGatewayDoNotDrawTheSwitchBack) {
   home_.paused = true;
   host_.transport->send(kSwitch, numbered<Uplink>(7));
   connect(host_, spine_);
-  home_.paused = false;
-  ASSERT_TRUE(eventually([&] { return !spine_.heard.empty(); }));
-  home_.paused = true;
+  const std::uint64_t before = spine_.counters().bytes_in;
+  home_.step();
+  ASSERT_TRUE(eventually([&] { return spine_.counters().bytes_in > before; }));
   spine_.transport->send(kHost, numbered<Downlink>(5));
   EXPECT_TRUE(eventually([&] { return !host_.heard.empty(); }));
+  EXPECT_THAT(spine_.heard, testing::IsEmpty()) << "those frames were copies";
 }
+
+constexpr NodeId kSteeredSwitch{Role::kSwitch, 4};
+
+// A host whose agent and emulator have a transport each, with so many gateways.
+class HostWithTwoEnds : public NetworkTest, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  HostWithTwoEnds() : NetworkTest(GetParam()) {
+    for (std::uint32_t index = 0; index < GetParam(); ++index) gateways_.push_back(&start(gateway(index)));
+  }
+
+  // Both ends call the switch until it has heard each.
+  void call() {
+    ASSERT_TRUE(eventually([&] {
+      agent_.transport->send(kSteeredSwitch, numbered<Uplink>(0));
+      emulator_.transport->send(kSteeredSwitch, Frames{.sender = Incarnation(1)});
+      return count<Uplink>(spine_) > 0 && count<Frames>(spine_) > 0;
+    }));
+  }
+  template <class Kind>
+  static std::ptrdiff_t count(const Endpoint& end) {
+    return std::ranges::count_if(
+        end.heard, [](const Envelope& each) { return std::holds_alternative<Kind>(each.message); });
+  }
+
+  std::vector<Endpoint*> gateways_;
+  Endpoint& spine_ = start(kSteeredSwitch);
+  Endpoint& agent_ = endpoints_.emplace_back(cluster_, kHost, Connections::kOnlyControl);
+  Endpoint& emulator_ = endpoints_.emplace_back(cluster_, kHost, Connections::kWithoutControl);
+};
+
+TEST_P(HostWithTwoEnds, ASwitchSeesOneHostAndAnswersEachEndWithItsOwn) {
+  call();
+  EXPECT_THAT(spine_.heard, testing::Each(testing::Field(&Envelope::peer, kHost)));
+  spine_.transport->send(kHost, numbered<Downlink>(0));
+  spine_.transport->send(kHost, Frames{.sender = Incarnation(2)});
+  ASSERT_TRUE(eventually([&] { return agent_.heard.size() + emulator_.heard.size() == 2; }));
+  EXPECT_EQ(count<Downlink>(agent_), 1);
+  EXPECT_EQ(count<Frames>(emulator_), 1);
+}
+
+TEST_P(HostWithTwoEnds, ControlGoesOnWhileAllThatCarriesOnlyFramesStandsStill) {
+  call();
+  emulator_.paused = true;
+  const std::size_t for_frames = gateways_for(cluster_, Connections::kWithoutControl).first;
+  EXPECT_EQ(for_frames, GetParam() == 4 ? 2 : 0);
+  for (std::size_t index = for_frames; for_frames > 0 && index < gateways_.size(); ++index)
+    gateways_[index]->paused = true;
+  spine_.transport->send(kHost, Frames{.sender = Incarnation(2)});
+  spine_.transport->send(kHost, numbered<Downlink>(0));
+  ASSERT_TRUE(eventually([&] { return !agent_.heard.empty(); }));
+  EXPECT_EQ(count<Frames>(agent_), 0);
+  for (const NodeId peer : emulator_.transport->connected_peers()) EXPECT_GE(peer.index, for_frames);
+}
+
+TEST_P(HostWithTwoEnds, TheDeathOfItsEmulatorIsThatOfTheHost) {
+  call();
+  spine_.lost.clear();
+  kill(emulator_);
+  ASSERT_TRUE(eventually([&] { return !spine_.lost.empty(); }));
+  EXPECT_THAT(spine_.lost, ElementsAre(kHost));
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, HostWithTwoEnds, testing::Values(0, 2, 4));
 
 }  // namespace
 }  // namespace heliostat

@@ -60,7 +60,8 @@ class FolderTest : public testing::Test {
 
 // A transport, and all that it has handed over.
 struct Endpoint {
-  Endpoint(const Cluster& cluster, NodeId id) : transport(must(Transport::create(loop, cluster, id))) {
+  Endpoint(const Cluster& cluster, NodeId id, Connections connections = Connections::kAll)
+      : transport(must(Transport::create(loop, cluster, id, Permission::kOperate, connections))) {
     transport->handlers.message = [this](NodeId from, Message message) {
       heard.push_back({from, std::move(message)});
     };
@@ -93,7 +94,8 @@ struct Endpoint {
 class NetworkTest : public FolderTest {
  protected:
   explicit NetworkTest(std::uint32_t gateways = 0) {
-    const Fabric fabric = small_fabric();
+    Fabric fabric = small_fabric();
+    if (gateways > 0) fabric.control.lease = 60s;  // However slowly a test runs, no message is given up.
     placed_ = must(place_locally(fabric, {fabric.tors, 4, 1}));
     for (std::uint32_t index = 0; index < gateways; ++index) {
       const std::uint16_t port = placed_.ports.emplace_back(must(reserve_port())).port;

@@ -135,6 +135,12 @@ TEST_F(RefusalTest, MalformedFramesAreSkipped) {
   EXPECT_EQ(spine_.counters().refused[Refusal::kMalformed], 3);
 }
 
+TEST_F(RefusalTest, AMessageOfAnotherVersionIsNotDecoded) {
+  send_raw(kHost, {.version = kFrameVersion + 1}, encoded(numbered<Uplink>(1)));
+  EXPECT_TRUE(refused(Refusal::kMalformed));
+  EXPECT_THAT(spine_.heard, IsEmpty());
+}
+
 TEST_F(RefusalTest, AHostCannotSpeakAsAControllerGatewayOrOperator) {
   bool restarted = false;
   spine_.transport->handlers.restart = [&] { restarted = true; };

@@ -23,10 +23,9 @@ void BeatBundles::send(Mesh& mesh) {
   }
 }
 
-std::optional<std::vector<std::uint16_t>> BeatBundles::read(const Frame& frame, std::size_t limit) {
-  Result<std::vector<std::uint16_t>> ends = decode<std::vector<std::uint16_t>>(frame.payload);
-  if (!ends || std::ranges::any_of(*ends, [&](std::size_t end) { return end >= limit; })) return std::nullopt;
-  return *std::move(ends);
+bool BeatBundles::read(const Frame& frame, const std::function<bool(std::uint16_t)>& take) {
+  const Result<std::vector<std::uint16_t>> ends = decode<std::vector<std::uint16_t>>(frame.payload);
+  return ends && std::ranges::all_of(*ends, take);
 }
 
 }  // namespace heliostat

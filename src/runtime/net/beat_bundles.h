@@ -1,7 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <optional>
+#include <functional>
 #include <vector>
 
 #include "runtime/net/mesh.h"
@@ -16,8 +16,9 @@ class BeatBundles {
   void add(NodeId hop, std::uint32_t far_end);
   void send(Mesh& mesh);
 
-  // The far ends in a frame of FrameKind::kBeats. Empty if it is malformed, or one is not below `limit`.
-  static std::optional<std::vector<std::uint16_t>> read(const Frame& frame, std::size_t limit);
+  // Calls `take` with each far end in a frame of FrameKind::kBeats. Returns false if the frame is malformed,
+  // or as soon as `take` does.
+  static bool read(const Frame& frame, const std::function<bool(std::uint16_t)>& take);
 
  private:
   boost::container::flat_map<NodeId, std::vector<std::uint16_t>> far_ends_;  // By hop.

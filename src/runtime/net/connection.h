@@ -31,6 +31,8 @@ class Connection {
 
   [[nodiscard]] int socket() const { return socket_; }
 
+  // Before the first exchange(), if this end dials.
+  void introduce_as_emulator() { dial_as_emulator(*session_); }
   // Takes the handshake as far as it can go, and sends what was waiting for room.
   Result<> exchange();
   // Empty until the handshake is over.

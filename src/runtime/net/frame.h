@@ -4,14 +4,16 @@
 #include <cstdint>
 #include <string_view>
 
+#include "protocol/message.h"
+
 namespace heliostat {
 
 enum class FrameKind : std::uint8_t {
   kMessage,       // An encoded Message.
-  kRelayed,       // The same, between a host and a switch by way of a gateway.
+  kRelayed,       // Between a host and a switch by way of a gateway: see stream.h.
   kPeerGone,      // From a gateway: its connection to `far_end` broke.
-  kHeartbeat,     // To or from a gateway: see routing.cpp.
-  kHandover,      // Between a host and a switch by way of a gateway: see gateway_route.h.
+  kHeartbeat,     // To or from a gateway: see routing.h.
+  kBeats,         // To or from a gateway: see beat_bundles.h.
   kUsageRequest,  // From a client: the time by its clock.
   kUsage,         // An encoded ProcessUsage.
   kRestart,       // From a client: exit, for the supervisor to start the process again.
@@ -19,16 +21,18 @@ enum class FrameKind : std::uint8_t {
   kKeyring,       // Between processes: an encoded HeldKeyring, or nothing to ask for one.
   kWelcome,       // To a client: its credential is accepted, and there is room for it. `far_end` is its kind.
   kPackedReports,  // From a host: see report_stream.h. To a host it is empty, and asks it to start afresh.
-  kBeats,          // To or from a gateway: see beat_bundles.h.
 };
+
+inline constexpr std::uint8_t kFrameVersion = kWireVersion % 128;
 
 // Little-endian on the wire, as in memory.
 struct FrameHeader {
   std::uint32_t payload_bytes = 0;
   FrameKind kind = FrameKind::kMessage;
   std::uint8_t urgent : 1 = 1;  // If 0, it may wait to share a packet.
-  std::uint8_t move : 7 = 0;    // Of a host's relayed frame: see gateway_route.h.
-  std::uint16_t far_end = 0;    // The host or switch on the other side of the gateway.
+  // The wire version of the payload. A gateway passes it on unread, so it may differ from the connection's.
+  std::uint8_t version : 7 = kFrameVersion;
+  std::uint16_t far_end = 0;  // The host or switch on the other side of the gateway.
 };
 static_assert(sizeof(FrameHeader) == 8);
 

@@ -2,10 +2,10 @@
 
 namespace heliostat {
 
-NodeId gateway_of(HostId host, std::size_t preference, std::size_t gateways) {
+NodeId gateway_of(HostId host, std::size_t preference, GatewayRange gateways) {
   std::size_t index = host.value;
-  if (preference > 0) index += 1 + (host.value / gateways + preference - 1) % (gateways - 1);
-  return {Role::kGateway, static_cast<std::uint32_t>(index % gateways)};
+  if (preference > 0) index += 1 + (host.value / gateways.count + preference - 1) % (gateways.count - 1);
+  return {Role::kGateway, static_cast<std::uint32_t>(gateways.first + (index % gateways.count))};
 }
 
 std::optional<NodeId> GatewayChoice::candidate() const {
@@ -23,10 +23,8 @@ void GatewayChoice::heard(NodeId gateway, int late_checks) {
     if (wary_checks_ > 0 || !doubt_has_lasted(late_checks)) return;
     wary_checks_ = kWaryChecks;
   }
-  for (std::size_t preference = 0; preference < gateways_; ++preference) {
-    if (gateway_of(host_, preference, gateways_) != gateway) continue;
-    forced_ = candidate().has_value();
-    return settle_on(preference);
+  for (std::size_t preference = 0; preference < gateways_.count; ++preference) {
+    if (gateway_of(host_, preference, gateways_) == gateway) return settle_on(preference);
   }
 }
 
@@ -62,7 +60,7 @@ void GatewayChoice::check() {
 void GatewayChoice::try_next() {
   if (current_ == 0) home_well_checks_ = 0;
   const std::size_t tried =
-      ever_heard_ || checks_of_start_ == 0 ? gateways_ : std::min(gateways_, 1 + kTriedAtStart);
+      ever_heard_ || checks_of_start_ == 0 ? gateways_.count : std::min(gateways_.count, 1 + kTriedAtStart);
   candidate_ = (candidate_ + 1) % tried;
   if (candidate_ == current_) candidate_ = (candidate_ + 1) % tried;
   // Each trial costs a handshake, and no gateway hears a switch that is dead.

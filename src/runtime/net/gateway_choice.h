@@ -7,10 +7,16 @@
 
 namespace heliostat {
 
-// A host's gateways in order of preference, its home first. The hosts of one gateway differ in their second.
-NodeId gateway_of(HostId host, std::size_t preference, std::size_t gateways);
+// Gateways with consecutive numbers.
+struct GatewayRange {
+  std::size_t first = 0;
+  std::size_t count = 0;
+};
 
-// Which gateway a host uses for one switch. A forced move costs the host its session, so it leaves a gateway
+// A host's gateways in order of preference, its home first. The hosts of one gateway differ in their second.
+NodeId gateway_of(HostId host, std::size_t preference, GatewayRange gateways);
+
+// Which gateway a host uses for one switch. A move repeats all that is under way, so it leaves a gateway
 // only for one that has said that it hears the switch. It returns home once home has said so for a while,
 // which keeps the load even.
 //
@@ -35,7 +41,7 @@ class GatewayChoice {
   // Gateways that do not answer a new host are most likely busy with handshakes, and each trial adds one.
   static constexpr int kChecksPerTrialAtStart = 32;
 
-  GatewayChoice(HostId host, std::size_t gateways) : host_(host), gateways_(gateways) {}
+  GatewayChoice(HostId host, GatewayRange gateways) : host_(host), gateways_(gateways) {}
 
   // The gateway has said that it hears the switch, or that it does not. `late_checks` is how much older that
   // news is than a gateway with nothing queued would have given.
@@ -51,8 +57,6 @@ class GatewayChoice {
   [[nodiscard]] NodeId current() const { return gateway_of(host_, current_, gateways_); }
   // The one to try, while the current one is in doubt.
   [[nodiscard]] std::optional<NodeId> candidate() const;
-  // Whether the last move left a gateway that was in doubt.
-  [[nodiscard]] bool forced() const { return forced_; }
 
  private:
   void try_next();
@@ -60,10 +64,10 @@ class GatewayChoice {
   [[nodiscard]] bool doubt_has_lasted(int checks) const {
     return checks_in_doubt_ >= std::min(checks, kMostChecksInDoubt);
   }
-  [[nodiscard]] bool asked_all() const { return refusals_ + 1 >= gateways_; }
+  [[nodiscard]] bool asked_all() const { return refusals_ + 1 >= gateways_.count; }
 
   HostId host_;
-  std::size_t gateways_;
+  GatewayRange gateways_;
   std::size_t current_ = 0;  // Both are preferences, and are equal while there is no candidate.
   std::size_t candidate_ = 0;
   std::size_t refusals_ = 0;           // Trials of this search whose candidate lacked the switch.
@@ -76,7 +80,6 @@ class GatewayChoice {
   int home_well_checks_ = 0;
   bool candidate_lacks_ = false;
   bool ever_heard_ = false;
-  bool forced_ = false;
 };
 
 }  // namespace heliostat

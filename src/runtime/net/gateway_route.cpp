@@ -1,81 +1,73 @@
 #include "runtime/net/gateway_route.h"
 
-#include "base/codec.h"
-#include "runtime/net/gateway_choice.h"
+#include <random>
+
+#include "runtime/system/clock.h"
 
 namespace heliostat {
 namespace {
 
-// A handover is given up once the old way falls silent, and not while its answer may only be queued there.
-constexpr int kMostChecksPerHandover = 16;
-constexpr int kMoveNumbers = 128;  // As many as a frame's header holds.
+std::uint64_t random_first_number() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<std::uint64_t>()(entropy);
+}
 
 }  // namespace
 
-void GatewayRoute::send_handover() const {
-  ports_->mesh.send(in_,
-                    {.kind = FrameKind::kHandover, .far_end = static_cast<std::uint16_t>(far_end_.index)},
-                    encode(target().index));
-}
+// After a lease of silence, the session and the emulated link have closed, and nothing older is of use.
+GatewayRoute::GatewayRoute(const Routing::Ports& ports, const ControlSettings& control, NodeId far_end,
+                           std::optional<NodeId> gateway)
+    : ports_(&ports), far_end_(far_end), gateway_(gateway), stream_(random_first_number(), control.lease) {}
 
-void GatewayRoute::hand_over(NodeId gateway) {
-  next_ = gateway;
-  checks_left_ = kMostChecksPerHandover;
-  silent_checks_ = 0;
-  send_handover();
+void GatewayRoute::send(const Message& message) {
+  if (std::holds_alternative<LinkBeat>(message)) {
+    if (gateway_) ports_->beats.add(*gateway_, far_end_.index);
+    return;
+  }
+  std::string bytes;
+  encode_message(message, bytes);
+  const Time now = clock_now();
+  stream_.send(now, std::move(bytes), is_urgent(message));
+  flush(now);
 }
 
 void GatewayRoute::move_to(NodeId gateway) {
-  if (!at_switch()) move_ = (move_ + 1) % kMoveNumbers;
-  in_ = out_ = gateway;
-  next_.reset();
-  for (const std::string& payload : std::exchange(early_, {})) ports_->deliver(far_end_, payload);
+  gateway_ = gateway;
+  stream_.repeat();
+  flush(clock_now());
 }
 
-// A host that has restarted counts its moves afresh, but then the way that it last used is gone or silent.
-void GatewayRoute::follow_host(NodeId gateway, std::uint8_t move) {
-  const bool is_older = (move + kMoveNumbers - move_) % kMoveNumbers > kMoveNumbers / 2;
-  if (gateway != in_) {
-    if (is_older && in_ != far_end_ && silent_checks_ < GatewayChoice::kSilentChecks) return;
+void GatewayRoute::lose_far_end() {
+  stream_.give_up();
+  ports_->disconnected(far_end_);
+}
+
+void GatewayRoute::take(NodeId gateway, const Frame& frame, bool follows) {
+  StreamHeader header;
+  if (frame.header.version != kFrameVersion || frame.payload.size() < sizeof header)
+    return ports_->mesh.refuse(Refusal::kMalformed);
+  std::memcpy(&header, frame.payload.data(), sizeof header);
+  const std::string_view message = frame.payload.substr(sizeof header);
+  const Stream::Arrival arrival = stream_.take(header, !message.empty());
+  if (follows && arrival.is_latest && gateway != gateway_) {
     move_to(gateway);
+  } else {
+    flush(clock_now());
   }
-  move_ = move;
+  if (arrival.is_next) ports_->deliver(far_end_, message);
 }
 
-bool GatewayRoute::take(NodeId gateway, const Frame& frame) {
-  if (frame.header.kind == FrameKind::kRelayed) {
-    if (gateway == next_) {
-      early_.emplace_back(frame.payload);
-      return true;
-    }
-    if (at_switch()) follow_host(gateway, frame.header.move);
-    if (gateway == in_) silent_checks_ = 0;
-    ports_->deliver(far_end_, frame.payload);
-    return true;
-  }
-  const Result<std::uint32_t> index = decode<std::uint32_t>(frame.payload);
-  if (!index) return false;
-  const NodeId named{Role::kGateway, *index};
-  if (gateway != in_ || named == in_) return true;
-  if (named == next_) {
-    if (!at_switch()) send_handover();
-    move_to(named);
-  } else if (at_switch()) {
-    hand_over(named);
-    out_ = named;
-  }
-  return true;
-}
-
-bool GatewayRoute::lost(NodeId gateway) {
-  if (!uses(gateway)) return false;
-  if (next_) move_to(gateway == in_ ? *next_ : in_);
-  return true;
-}
-
-void GatewayRoute::check() {
-  silent_checks_ = std::min(silent_checks_ + 1, GatewayChoice::kSilentChecks);
-  if (next_ && (--checks_left_ == 0 || silent_checks_ == GatewayChoice::kSilentChecks)) move_to(*next_);
+void GatewayRoute::flush(Time now) {
+  if (!gateway_) return;
+  const NodeId to = *gateway_;
+  stream_.flush(now, [this, to](const StreamHeader& header, std::string_view message, bool urgent) {
+    const FrameHeader outer{
+        .kind = FrameKind::kRelayed, .urgent = urgent, .far_end = static_cast<std::uint16_t>(far_end_.index)};
+    ports_->mesh.send(to, outer, [&](std::string& out) {
+      const auto bytes = std::bit_cast<std::array<char, sizeof header>>(header);
+      out.append(bytes.data(), bytes.size()).append(message);
+    });
+  });
 }
 
 }  // namespace heliostat

@@ -1,61 +1,39 @@
 #pragma once
 
 #include <optional>
-#include <string>
-#include <vector>
 
 #include "runtime/net/routing.h"
+#include "runtime/net/stream.h"
 
 namespace heliostat {
 
-// One end of the way between a host and a switch. It can change gateways and lose or reorder nothing. Three
-// kHandover frames, each naming the new gateway, go through the old one:
-//
-//   1. The host announces the move.
-//   2. The switch answers, and sends all later frames by the new gateway.
-//   3. The host answers, and does the same.
-//
-// Until an end has had the other's answer, it holds back what comes by the new gateway.
-//
-// A host may also move with no handover, and the switch then follows its frames. Those carry the number of
-// the host's last move, so that one which was held up in the old gateway does not draw the switch back.
+// One end of the way between a host and a switch: their stream, and the gateway by which it now leaves.
+// Frames are taken from any gateway.
 class GatewayRoute {
  public:
-  // `ports` outlives this. `via` is the first gateway, or `far_end` itself.
-  GatewayRoute(const Routing::Ports& ports, NodeId far_end, NodeId via)
-      : ports_(&ports), far_end_(far_end), in_(via), out_(via) {}
+  // `ports` outlives this.
+  GatewayRoute(const Routing::Ports& ports, const ControlSettings& control, NodeId far_end,
+               std::optional<NodeId> gateway);
 
-  [[nodiscard]] NodeId next_hop() const { return out_; }
-  [[nodiscard]] std::uint8_t move_number() const { return move_; }
-  [[nodiscard]] NodeId target() const { return next_.value_or(in_); }
-  [[nodiscard]] bool uses(NodeId gateway) const { return gateway == in_ || gateway == next_; }
-  [[nodiscard]] bool handing_over() const { return next_.has_value(); }
+  [[nodiscard]] std::optional<NodeId> gateway() const { return gateway_; }
 
-  // From the host. `gateway` reaches the switch, and so does the present one.
-  void hand_over(NodeId gateway);
-  // Moves at once. Frames that are under way may be lost or late.
+  // With no gateway, a message waits for one, and a beat is dropped.
+  void send(const Message& message);
+  // All that has not been acknowledged goes again by the new one.
   void move_to(NodeId gateway);
-  // A relayed frame. Returns false if it is malformed.
-  bool take(NodeId gateway, const Frame& frame);
-  // The gateway, or its link to the far end, is gone. Returns whether frames may have been lost.
-  bool lost(NodeId gateway);
-  // Call once a heartbeat. It ends a handover that has gone unanswered.
-  void check();
+  void lose_gateway() { gateway_.reset(); }
+  // Tells the node too.
+  void lose_far_end();
+  // A frame of FrameKind::kRelayed. If `follows`, answers go by the gateway that the far end last chose.
+  void take(NodeId gateway, const Frame& frame, bool follows);
 
  private:
-  void send_handover() const;
-  void follow_host(NodeId gateway, std::uint8_t move);
-  [[nodiscard]] bool at_switch() const { return far_end_.role == Role::kTor; }
+  void flush(Time now);
 
   const Routing::Ports* ports_;
   NodeId far_end_;
-  NodeId in_;
-  NodeId out_;
-  std::optional<NodeId> next_;
-  std::vector<std::string> early_;  // No more than comes in `checks_left_`.
-  int checks_left_ = 0;
-  int silent_checks_ = 0;  // Of `in_`.
-  std::uint8_t move_ = 0;
+  std::optional<NodeId> gateway_;
+  Stream stream_;
 };
 
 }  // namespace heliostat

@@ -37,17 +37,30 @@ std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other,
   return std::nullopt;
 }
 
+GatewayRange gateways_for(const Cluster& cluster, Connections connections) {
+  constexpr std::size_t kLeastToDivide = 4;
+  const std::size_t all = cluster.count(Role::kGateway);
+  if (connections == Connections::kAll || cluster.site->real_tors || all < kLeastToDivide) return {0, all};
+  const std::size_t for_control = (all + 1) / 2;
+  if (connections == Connections::kOnlyControl) return {0, for_control};
+  return {for_control, all - for_control};
+}
+
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {
+  const auto is_steered = [&](NodeId spine) {
+    return cluster.site->fabric.kind_of(SpineId(spine.index)) == SpineKind::kDemandAware;
+  };
+  const bool carries_frames = self.index >= gateways_for(cluster, Connections::kWithoutControl).first;
   const auto wanted = [&](NodeId peer) {
-    if (self.role == Role::kGateway) return peer.role == Role::kSwitch;
+    if (self.role == Role::kGateway)
+      return peer.role == Role::kSwitch && (carries_frames || is_steered(peer));
     if (self.role == Role::kTor) {  // Whichever leads, it need not stop for every host's handshake.
       return hosts_reach_leader(*cluster.site) && peer.role == Role::kController &&
              !cluster.find(peer)->spare;
     }
     if (self.role != Role::kController) return false;
     // A standby's too, so that a new leader need not wait for handshakes.
-    return peer.role != Role::kSwitch ||
-           cluster.site->fabric.kind_of(SpineId(peer.index)) == SpineKind::kDemandAware;
+    return peer.role != Role::kSwitch || is_steered(peer);
   };
   std::vector<NodeId> peers;
   for (const Member& member : cluster.members) {
@@ -61,7 +74,11 @@ Duration write_gap(const Roster& roster, const Fabric& fabric, Role role) {
 }
 
 Pace pace_between(const Cluster& cluster, Role one, Role other) {
-  return {budget_of(cluster), cluster.site->fabric, one, other};
+  PacketBudget budget = budget_of(cluster);
+  // Those that carry control have the most writes, since frames wait for their period.
+  if (one == Role::kGateway || other == Role::kGateway)
+    budget.gateways = gateways_for(cluster, Connections::kOnlyControl).count;
+  return {budget, cluster.site->fabric, one, other};
 }
 
 Crowding::Limits crowding_limits(const Cluster& cluster, Role one, Role other) {

@@ -7,6 +7,8 @@
 #include "protocol/pace.h"
 #include "runtime/cluster/cluster.h"
 #include "runtime/net/crowding.h"
+#include "runtime/net/gateway_choice.h"
+#include "runtime/net/host_ends.h"
 
 namespace heliostat {
 
@@ -16,6 +18,10 @@ bool dials(NodeId self, NodeId peer);
 
 // The least wait before a lost packet is sent again. Empty for a connection that keeps the usual one.
 std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other, bool small_packets);
+
+// The gateways that a host uses for those connections. With emulated hosts, the first half carry only
+// control and the others only frames, provided that each half has one to spare.
+GatewayRange gateways_for(const Cluster& cluster, Connections connections);
 
 // The peers that `self` dials before it has anything to send, and again whenever the connection breaks.
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self);

@@ -34,10 +34,12 @@ std::string_view bytes_of(const T& value) {
 
 }  // namespace
 
-Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContext& tls, Listener& listener)
+Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, Connections connections,
+           const TlsContext& tls, Listener& listener)
     : loop_(loop),
       cluster_(cluster),
       self_(self),
+      connections_(connections),
       tls_(tls),
       listener_(listener),
       // No pace would make room for emulated traffic.
@@ -71,7 +73,8 @@ void Mesh::hang_up(NodeId id) { reset(peer_of(id)); }
 void Mesh::drop_revoked(Time now, const std::function<bool(NodeId)>& spared) {
   std::vector<Peer*> revoked;
   for (const auto& [id, peer] : peers_) {
-    const bool accepted = peer->client ? tls_.accepts(*peer->client) : !tls_.keyring().has_revoked(id);
+    const bool accepted =
+        peer->client ? tls_.accepts(*peer->client) : !tls_.keyring().has_revoked(process_of(id));
     if (peer->established && !accepted && !spared(id)) revoked.push_back(peer.get());
   }
   for (Peer* peer : revoked) {
@@ -96,7 +99,7 @@ ConnectionState Mesh::complete(NodeId id, ConnectionState state) const {
 std::vector<NodeId> Mesh::connected_processes() const {
   std::vector<NodeId> ids;
   for (const auto& [id, peer] : peers_) {
-    if (peer->established && !peer->client) ids.push_back(id);
+    if (peer->established && !peer->client && !is_emulator(id)) ids.push_back(id);
   }
   return ids;
 }
@@ -262,11 +265,17 @@ void Mesh::open(Peer& peer, Result<Descriptor> socket) {
   if (!socket) return lose(peer, std::move(socket.error().message));
   const TlsContext* identity = tls_.towards(peer.id.role, peer.turned_away);
   if (identity == nullptr) return lose(peer, "no credential can be loaded");
-  attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), *identity, true, counters_));
+  auto connection = std::make_unique<Connection>(loop_, *std::move(socket), *identity, true, counters_);
+  // The other switches hear only from emulators, so they take that connection for the host's own.
+  const bool agent_dials_too =
+      peer.id.role != Role::kSwitch ||
+      cluster_.site->fabric.kind_of(SpineId(peer.id.index)) == SpineKind::kDemandAware;
+  if (connections_ == Connections::kWithoutControl && agent_dials_too) connection->introduce_as_emulator();
+  attach(peer, std::move(connection));
 }
 
 Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
-  auto [id, proof] = *connection->peer();
+  auto [id, proof, for_emulator] = *connection->peer();
   if (proof) {
     const Credential kind = proof->holder.kind;
     if (!has_business_at(self_.role, kind)) return failed("a {} has no business here", name_of(kind));
@@ -274,6 +283,8 @@ Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
     id.index = next_client_++;
   } else if (cluster_.find(id) == nullptr || !dials(id, self_)) {
     return failed("{} has no business here", id.name());
+  } else if (for_emulator) {
+    id = emulator_of(id);
   }
   Peer& peer = peer_of(id);
   if (peer.established) lose(peer, "it connected again");
@@ -435,7 +446,7 @@ void Mesh::lose(Peer& peer, std::string why) {
   // Processes start in any order, so a first dial that fails is not news.
   const bool news = peer.established || (!peer.trouble_logged && clock_now() - 1s > peer.down_since);
   if (news && self_.role != Role::kClient && peer.id.role != Role::kClient) {
-    log_line(self_.name(), fmt::format("no connection to {}: {}", peer.id.name(), why));
+    log_line(self_.name(), fmt::format("no connection to {}: {}", process_of(peer.id).name(), why));
     peer.trouble_logged = !peer.established;
   }
   peer.trouble = std::move(why);

@@ -13,7 +13,7 @@
 namespace heliostat {
 
 // One process's connections, by peer. Frames to a peer arrive once and in order, except that some may be lost
-// when on_lost() is called. Belongs to its loop's thread.
+// when on_lost() is called. Hosts are named as in host_ends.h. Belongs to its loop's thread.
 class Mesh {
  public:
   // Bytes that may wait for one peer, beside the largest frame. A peer that is further behind is cut off.
@@ -35,7 +35,8 @@ class Mesh {
   };
 
   // The arguments outlive the mesh.
-  Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContext& tls, Listener& listener);
+  Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, Connections connections, const TlsContext& tls,
+       Listener& listener);
 
   Result<> listen(const Address& address);
   // Dials the peer now, and again whenever the connection breaks.
@@ -131,6 +132,7 @@ class Mesh {
   EventLoop& loop_;
   const Cluster& cluster_;
   NodeId self_;
+  Connections connections_;
   const TlsContext& tls_;
   Listener& listener_;
   NetCounters counters_;

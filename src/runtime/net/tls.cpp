@@ -15,6 +15,8 @@ constexpr std::size_t kReadAheadBytes = 64 << 10;
 
 // The server name by which a replica says that it dials as a client.
 constexpr std::string_view kAsClient = "client";
+// And the one by which a host says that it dials for its emulator.
+constexpr std::string_view kAsEmulator = "emulator";
 
 // Peers must agree on the wire version, and on all that gives ids their meaning.
 std::basic_string<unsigned char> protocol_list(const Cluster& cluster, std::uint32_t wire_version) {
@@ -181,8 +183,14 @@ Result<Holder> TlsContext::identify(const SSL& session) const {
   const Holder holder = HELIO_TRY(accepted_holder(*SSL_get0_peer_certificate(&session)));
   const char* asked_for =
       SSL_is_server(&session) == 1 ? SSL_get_servername(&session, TLSEXT_NAMETYPE_host_name) : nullptr;
-  if (holder.id.role != Role::kController || asked_for == nullptr || asked_for != kAsClient) return holder;
+  if (asked_for == nullptr) return holder;
+  if (holder.id.role == Role::kTor) return Holder{.id = holder.id, .is_emulator = asked_for == kAsEmulator};
+  if (holder.id.role != Role::kController || asked_for != kAsClient) return holder;
   return Holder{{Role::kClient}, ClientProof{.replica = holder.id}};
+}
+
+void dial_as_emulator(SSL& session) {
+  HELIO_CHECK(SSL_set_tlsext_host_name(&session, std::string(kAsEmulator).c_str()) == 1);
 }
 
 void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version) {

@@ -15,6 +15,7 @@ using TlsSession = Owned<SSL, SSL_free>;
 struct Holder {
   NodeId id;  // Any client is client 0.
   std::optional<ClientProof> client;
+  bool is_emulator = false;  // A host has dialled for its emulator: see host_ends.h.
 };
 
 // One process's identity. Outlives its sessions.
@@ -63,6 +64,8 @@ class TlsContext {
   bool has_named_token_ = false;      // It is the last, and the only one that replicas are shown.
 };
 
+// Before the handshake of a dialling session.
+void dial_as_emulator(SSL& session);
 // For a dialling session that only asks whether its peer has that version.
 void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version);
 

@@ -4,7 +4,6 @@
 
 #include "protocol/report_stream.h"
 #include "protocol/request_kinds.h"
-#include "runtime/net/beat_bundles.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
 #include "runtime/system/clock.h"
@@ -20,14 +19,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
         site_(cluster.site),
         limits_(cluster.site->id_limits()),
         tls_(std::move(tls)),
-        mesh_(loop, cluster, self, *tls_, *this),
-        routing_(
-            connections == Connections::kWithoutControl
-                ? std::make_unique<Routing>()
-                : make_routing(cluster, self,
-                               {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
-                                [this](NodeId peer) { report_loss(peer); },
-                                [this](NodeId from) { deliver(from, encoded_beat_); }})) {
+        mesh_(loop, cluster, self, connections, *tls_, *this),
+        routing_(make_routing(cluster, connections)),
+        has_emulator_(cluster.site->layout.hosts, false) {
     encode_message(LinkBeat{}, encoded_beat_);
   }
 
@@ -47,7 +41,12 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     // A host's state machine knows nothing of gateways.
     const auto* record = std::get_if<Record>(&message);
     if (record == nullptr) return route(to, message);
-    std::vector<SpineId> spines = handlers.other_detours ? handlers.other_detours() : detours();
+    std::vector<SpineId> spines = detours();
+    if (handlers.other_detours) {
+      std::ranges::copy(handlers.other_detours(), std::back_inserter(spines));
+      std::ranges::sort(spines);
+      spines.erase(std::ranges::unique(spines).begin(), spines.end());
+    }
     if (spines.empty()) return route(to, message);
     Record completed = *record;
     completed.unconnected = std::move(spines);
@@ -55,15 +54,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
   void route(NodeId to, const Message& message) {
-    const NodeId hop = routing_->next_hop(to);
-    if (hop != to && std::holds_alternative<LinkBeat>(message)) return beats_.add(hop, to.index);
-    FrameHeader header{.urgent = is_urgent(message)};
-    if (hop != to) {
-      header.kind = FrameKind::kRelayed;
-      header.move = routing_->move_number(to);
-      header.far_end = static_cast<std::uint16_t>(to.index);
-    }
-    mesh_.send(hop, header, [&](std::string& out) { encode_message(message, out); });
+    const bool for_emulator = to.role == Role::kTor && is_emulated(message) && has_emulator_.at(to.index);
+    const NodeId end = for_emulator ? emulator_of(to) : to;
+    if (routing_->relay(end, message)) return;
+    mesh_.send(end, {.urgent = is_urgent(message)}, [&](std::string& out) { encode_message(message, out); });
     if (const auto* reply = std::get_if<OperatorReply>(&message)) note_answer(to, *reply);
   }
 
@@ -92,7 +86,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void serve_bulk(BulkShare share) override {
     bulk_.serve(share, [this](const BulkQueue::Sender& from, std::string_view bytes) {
-      bytes.empty() ? handlers.disconnected(from.id) : decode(from, bytes);
+      bytes.empty() ? handlers.disconnected(process_of(from.id)) : decode(from, bytes);
     });
   }
   [[nodiscard]] bool has_bulk() const override { return !bulk_.empty(); }
@@ -118,19 +112,38 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
  private:
+  static bool is_emulated(const Message& message) {
+    return std::holds_alternative<Frames>(message) || std::holds_alternative<LinkBeat>(message);
+  }
+
+  std::unique_ptr<Routing> make_routing(const Cluster& cluster, Connections connections) {
+    if (self_.role == Role::kGateway) return make_gateway_routing(*site_, mesh_);
+    if (cluster.count(Role::kGateway) == 0) return std::make_unique<Routing>();
+    Routing::Ports ports{.mesh = mesh_,
+                         .beats = beats_,
+                         .deliver = [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
+                         .disconnected = [this](NodeId peer) { report_loss(peer); },
+                         .deliver_beat = [this](NodeId from) { deliver(from, encoded_beat_); }};
+    if (self_.role == Role::kTor)
+      return make_host_routing(cluster, HostId(self_.index), connections, std::move(ports));
+    if (self_.role == Role::kSwitch) return make_switch_routing(*site_, std::move(ports));
+    return std::make_unique<Routing>();
+  }
+
   void on_frame(NodeId from, const Frame& frame) override {
+    if (frame.header.kind != FrameKind::kRelayed && frame.header.version != kFrameVersion)
+      return mesh_.refuse(Refusal::kMalformed);
     switch (frame.header.kind) {
       case FrameKind::kMessage:
         routing_->heard_directly(from);
         return deliver(from, frame.payload);
       case FrameKind::kPackedReports:
         if (self_.role == Role::kTor && steers(from.role)) return void(packers_.erase(from));
-        return from.role == Role::kTor && steers(self_.role) ? unpack(from, frame.payload)
+        return from.role == Role::kTor && steers(self_.role) ? unpack(process_of(from), frame.payload)
                                                              : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kRelayed:
       case FrameKind::kPeerGone:
       case FrameKind::kHeartbeat:
-      case FrameKind::kHandover:
       case FrameKind::kBeats:
         if (!routing_->take(from, frame)) mesh_.refuse(Refusal::kForbidden);
         return;
@@ -140,8 +153,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       case FrameKind::kUsage:
         return handlers.usage ? take_usage(from, frame.payload) : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kKeyring:
-        return from.role != Role::kClient && handlers.keyring ? handlers.keyring(from, frame.payload)
-                                                              : mesh_.refuse(Refusal::kForbidden);
+        return from.role != Role::kClient && handlers.keyring
+                   ? handlers.keyring(process_of(from), frame.payload)
+                   : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kStamp:  // The mesh keeps those.
       case FrameKind::kWelcome:
         break;
@@ -154,11 +168,12 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
   void on_connected(NodeId peer) override {
-    if (handlers.connected) handlers.connected(peer, false);
+    routing_->connected(peer);
+    if (handlers.connected && !is_emulator(peer)) handlers.connected(peer, false);
   }
 
   void on_packet_size(NodeId peer, std::size_t bytes) override {
-    if (handlers.sized_packets) handlers.sized_packets(peer, bytes);
+    if (handlers.sized_packets && !is_emulator(peer)) handlers.sized_packets(peer, bytes);
   }
 
   void on_lost(NodeId peer) override {
@@ -172,7 +187,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   // The news follows the peer's last messages. No bytes stand for it.
   void report_loss(NodeId peer) {
-    bulk_.has_any_from(peer) ? bulk_.add(clock_now(), {peer}, {}) : handlers.disconnected(peer);
+    bulk_.has_any_from(peer) ? bulk_.add(clock_now(), {peer}, {}) : handlers.disconnected(process_of(peer));
   }
 
   void deliver(NodeId id, std::string_view bytes) {
@@ -188,7 +203,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       return mesh_.refuse(Refusal::kForbidden);
     if (auto* echo = std::get_if<Echo>(&*message); echo != nullptr && echo->is_answer)
       *echo = with_connection(from.id, *echo);
-    handlers.message(from.id, *std::move(message));
+    const NodeId sender = process_of(from.id);
+    if (sender.role == Role::kTor && is_emulated(*message))
+      has_emulator_.at(sender.index) = is_emulator(from.id);
+    handlers.message(sender, *std::move(message));
   }
 
   [[nodiscard]] Echo with_connection(NodeId peer, Echo answer) const {
@@ -247,8 +265,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   std::unique_ptr<TlsContext> tls_;
   BulkQueue bulk_;
   Mesh mesh_;
-  std::unique_ptr<Routing> routing_;
   BeatBundles beats_;
+  std::unique_ptr<Routing> routing_;
+  // By host: whether its frames come over connections of their own. A spine only answers, so it knows.
+  std::vector<bool> has_emulator_;
   std::string encoded_beat_;
   // Its reports can go by a collector, so a host need not wait for a dial that a firewall may never answer.
   std::optional<NodeId> unreached_leader_;

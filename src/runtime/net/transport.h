@@ -6,14 +6,11 @@
 #include "runtime/cluster/access.h"
 #include "runtime/cluster/cluster.h"
 #include "runtime/net/bulk_queue.h"
+#include "runtime/net/host_ends.h"
 #include "runtime/net/usage.h"
 #include "runtime/system/event_loop.h"
 
 namespace heliostat {
-
-// A ToR host may share its connections between two threads. Its agent dials, and listens to nobody. Gateways
-// are the agent's.
-enum class Connections : std::uint8_t { kAll, kOnlyControl, kWithoutControl };
 
 // Carries one node's messages: encodes and routes them, and lets in only those that decode and that their
 // sender may send. Belongs to its loop's thread.
@@ -69,7 +66,7 @@ class Transport {
   // For a client: what kind of credential a replica has taken it for, once one has let it in.
   [[nodiscard]] virtual std::optional<Credential> kind_at_replicas() const = 0;
   virtual ProcessUsage usage() = 0;
-  // The switches that a host does not reach by its home gateway alone.
+  // The switches that a host does not reach by its home gateway.
   [[nodiscard]] virtual std::vector<SpineId> detours() const = 0;
 
   Handlers handlers;

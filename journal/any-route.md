@@ -1,0 +1,58 @@
+# Messages that take any route
+
+## The problem
+
+A host's sessions and emulated links lived on one gateway's connections. A move to another gateway closed them all, and wrote off every byte that was not yet acknowledged.
+On 500 noisy machines hosts moved 2,000 to 8,000 times in 43 s, with no fault. Control also queued behind frames: in the gateway, on the host's connection, and on its one thread.
+Sending by two routes, which is the cure for a slow gateway, needs copies to be harmless first.
+
+## The header
+
+Each frame still has 8 bytes. The seven bits that numbered a host's moves now hold **the wire version of the payload**. A gateway copies them unread, so during an upgrade a message can differ in version from the connection that carries it.
+Today a receiver refuses any version but its own. That test, in `Transport` and `GatewayRoute`, is the place to accept the one before.
+
+A relayed payload begins with 24 bytes that only the two ends read.
+
+| Field | Use |
+|---|---|
+| `number` | A copy is dropped by it, before decoding. Each boot counts from a random 64-bit place, so it also names the boot, and a stream needs no opening |
+| `expected` | Acknowledges the other direction |
+| `kept_before` | Lets the receiver skip what the sender has given up, and tells a restarted one where to begin |
+| `attempt` | Rises when the sender starts again from its oldest. The switch answers by the gateway of the latest |
+| `failed_attempt` | Asks for a new attempt, once, after a gap |
+
+A message on a direct connection has no number, as it can have no copy. `Stream` knows nothing of gateways, so reports can use it when they take two routes.
+
+## One stream below the nodes, or nodes that need no order
+
+| Option | What it takes |
+|---|---|
+| Make the handshake free of order | A grant number on every confirmation, rest, request and release; a record of released grants at the host; repeats of each change until acknowledged; an audit that ignores repeats. Frames need ordered delivery anyway, so they need a second mechanism |
+| **A numbered stream in the transport** | 100 lines, for both. Leases, the audit and `spec/handshake.pml` are untouched, and still hold if the stream fails |
+
+The first was the plan, and was not built. Its gain would be that an urgent message never waits for an earlier one. The stream gets the same by sending all that is unacknowledged on each route that it uses: at rest that is one renewal.
+So each route carries an unbroken run of numbers, and the receiver needs no buffer.
+
+`spec/routes.pml` was written first, and fails without any one of seven safeguards. `StreamUnderFaults` runs the code under loss, repeats and any order.
+The fault simulation has no gateways, so it does not run the stream. It goes on repeating and reordering messages at the nodes, where a gap still closes a session.
+
+**Nothing is repeated on a timer.** Under overload every route is slow, and timed repeats would add to the load, as moves once did ([bug 761](bugs/761-an-overwhelmed-emulation.md)).
+A repeat needs a move, or the receiver's word of a gap. A message is kept for a lease, and a stream keeps 4 MiB at most.
+
+The three-step hand-over between gateways is gone, since every move now loses nothing. The choice of gateway is as it was.
+
+**The cost:** losing a gateway no longer tells either end anything. If a host dies together with its gateway, the switches notice after `quiet_after_ms`, and not at once.
+
+## Emulation off the control path
+
+A host's emulator has its own transport, and says so in the TLS server name. Its peers number it as another host, with the top bit set, and the nodes never see that number. So no role is added, and no certificate changes.
+The relay of frames through the agent's thread is gone, with and without gateways.
+
+With four or more gateways, the first half carry only control, and connect only to the demand-aware switches. With fewer, a half would have no spare.
+
+Behind gateways every emulated host has two threads, even on one core. Each used to look at the other's work every 2 ms, which for 865 hosts would be 865,000 wake-ups a second at rest. They now do so only within a second of traffic, and otherwise every 32 ms.
+A small host with no gateways keeps one thread, and one connection to each switch.
+
+## What was measured
+
+MEASURED
