@@ -86,7 +86,6 @@ class FrameBatcher {
   }
 
   [[nodiscard]] bool empty() const { return std::ranges::none_of(groups_, &Group::filled); }
-  void clear() { std::ranges::fill(waiting_, Traffic()); }
   void count_held(ByteCounter& held) const {
     for (const Traffic& traffic : waiting_) held += traffic.bytes();
   }

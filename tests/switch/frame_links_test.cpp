@@ -114,27 +114,14 @@ class PausedSpine : public StaticSpine {
     message.sent_at = spine_.now;
     send(std::move(message));
   }
-  void expect_lost(std::uint64_t shown) {
-    const Record record = spine_.record();
-    EXPECT_EQ(record.ledger.dropped[DropCause::kLinkLost], ByteCounter{200});
-    EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter{shown});
-  }
 };
 
-TEST_F(PausedSpine, DoesNotPassOnWhatTheHostWroteOff) {
-  EXPECT_EQ(forwarded(), Bytes());
-  Frames fresh = frames(4, 2);
-  fresh.written_off = ByteCounter{200};
-  send_now(fresh);
-  EXPECT_EQ(forwarded(), Bytes(100));
-  expect_lost(0);
-}
-
-TEST_F(PausedSpine, ShowsTheLossItselfIfTheHostWasStoppedToo) {
-  EXPECT_EQ(forwarded(), Bytes());
+// Bug 4003.
+TEST_F(PausedSpine, PassesOnAllThatItHeldOrThatWaited) {
+  EXPECT_EQ(forwarded(), Bytes(200));
   send_now(frames(4, 2));
   EXPECT_EQ(forwarded(), Bytes(100));
-  expect_lost(200);
+  EXPECT_EQ(spine_.record().ledger.dropped[DropCause::kLinkLost], ByteCounter());
 }
 
 TEST_F(StaticSpine, TakesAllThatAHostSendsAfterALongSilenceOfItsOwn) {
@@ -176,47 +163,12 @@ class HostsEnd : public testing::Test {
   FrameLinks links_{site_, Role::kSwitch, Incarnation(1), ledger_};
 };
 
-TEST_F(HostsEnd, DoesNotDeliverWhatASpineWroteOffDuringItsPause) {
-  const Time woken = kStart + (2 * site_.fabric.control.lease);
-  Frames stale{.sender = kSpineBoot, .receiver = Incarnation(1), .sequence = 3, .sent_at = Time(10ms)};
-  stale.traffic.add_spread(Round(), Bytes(500));
-  EXPECT_FALSE(links_.admit(woken, kSpine, stale));
-  Outbox out;
-  links_.sweep(kStart + site_.fabric.control.heartbeat(), kSpine);
-  links_.flush(woken, {}, {}, out);
-
-  Frames fresh{.sender = kSpineBoot,
-               .receiver = Incarnation(1),
-               .sequence = 4,
-               .bytes_before = {500},
-               .written_off = {500},
-               .sent_at = Time(woken - kStart)};
-  EXPECT_TRUE(links_.admit(woken + 1ms, kSpine, fresh));
-  links_.flush(woken + 1ms, {}, {}, out);
-  Record record;
-  links_.describe(record);
-  EXPECT_EQ(record.ledger.dropped[DropCause::kLinkLost], ByteCounter{500});
-  EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter()) << "the spine has shown them";
-}
-
-// Bug 2810.
-TEST_F(HostsEnd, NorIfItTakesLongToReadWhatWaited) {
-  const Duration lease = site_.fabric.control.lease;
-  const Time woken = kStart + (2 * lease);
-  Outbox out;
-  links_.sweep(kStart + site_.fabric.control.heartbeat(), kSpine);
-  links_.flush(woken, {}, {}, out);
-  const std::uint64_t first_since = take_sent<Frames>(out, node_of(SpineId(0))).at(0).sequence;
-
-  Frames frames{.sender = kSpineBoot,
-                .receiver = Incarnation(1),
-                .sequence = 3,
-                .sent_at = Time(10ms),
-                .heard = first_since - 1};
-  frames.traffic.add_spread(Round(), Bytes(500));
-  EXPECT_FALSE(links_.admit(woken + (lease * 3 / 4), kSpine, frames));
-  frames.heard = first_since;
-  EXPECT_TRUE(links_.admit(woken + (lease * 3 / 4), kSpine, frames));
+TEST_F(HostsEnd, DeliversWhatWaitedDuringItsPause) {
+  Frames waiting{.sender = kSpineBoot, .receiver = Incarnation(1), .sequence = 3, .sent_at = Time(10ms)};
+  waiting.traffic.add_spread(Round(), Bytes(500));
+  EXPECT_TRUE(links_.admit(kStart + (2 * site_.fabric.control.lease), kSpine, waiting));
+  EXPECT_EQ(waiting.traffic.bytes(), Bytes(500));
+  EXPECT_EQ(shown(DropCause::kLinkLost), 0);
 }
 
 TEST_F(HostsEnd, HearsASpineAgainSoonAfterItsOwnClockHasJumped) {
@@ -241,9 +193,20 @@ TEST_F(HostsEnd, WritesItOffWhenAnotherBootAnswers) {
   EXPECT_EQ(shown(DropCause::kSwitchDown), 200);
 }
 
-TEST_F(HostsEnd, TakesItForLostOnALinkThatIsSilentForALease) {
+// Bug 4003.
+TEST_F(HostsEnd, CountsNothingAsDroppedThatASilentSpineThenPassesOn) {
   links_.sweep(kStart + site_.fabric.control.lease, kSpine);
-  EXPECT_EQ(shown(DropCause::kLinkLost), 200);
+  EXPECT_FALSE(links_.is_open(kSpine));
+  hear(kSpineBoot, 3, 300);
+  links_.close(kSpine);
+  for (const DropCause cause : all_values<DropCause>()) EXPECT_EQ(shown(cause), 0) << name_of(cause);
+}
+
+// Bug 101.
+TEST_F(HostsEnd, WritesItOffWhenASpineThatHungIsKilled) {
+  links_.sweep(kStart + site_.fabric.control.lease, kSpine);
+  links_.close(kSpine);
+  EXPECT_EQ(shown(DropCause::kSwitchDown), 200);
 }
 
 }  // namespace

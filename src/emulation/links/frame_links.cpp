@@ -40,13 +40,11 @@ FrameLinks::Account& FrameLinks::account(Peer peer, Incarnation incarnation) {
 
 bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   if (frames.sequence <= account(peer, frames.sender).last_sequence) return false;
-  if (links_[peer].peer != frames.sender) close(peer);
-  if (is_written_off(now, links_[peer], frames)) return false;
+  if (links_[peer].living != frames.sender) close(peer);
   Account& sender = account(peer, frames.sender);
   if (frames.receiver == boot_) {
     const Bytes lost = frames.bytes_before - sender.received;
     if (lost < Bytes()) return false;
-    show_lost_held(sender, frames);
     ledger_.dropped[DropCause::kLinkLost] += lost;
     written_off_by_peers_ += std::clamp(frames.written_off - sender.received, Bytes(), lost);
     sender.received += lost;
@@ -65,8 +63,7 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   note_heard(now, peer);
   note_acknowledgements(peer, frames);
   sender.last_sequence = frames.sequence;
-  links_[peer].peer = frames.sender;
-  links_[peer].lag = now - frames.sent_at;
+  links_[peer].peer = links_[peer].living = frames.sender;
   return true;
 }
 
@@ -103,51 +100,6 @@ void FrameLinks::note_acknowledgements(Peer peer, const Frames& frames) {
   link.lacks_quiet_hosts = link.quiet_version != frames.quiet_version;
 }
 
-// Each end writes off what it has sent to one that is silent for a lease. If that was only paused, it must
-// not pass those bytes on too. The next message then shows them as lost.
-bool FrameLinks::is_written_off(Time now, Link& link, const Frames& frames) const {
-  const bool open = link.peer != Incarnation();
-  if (open) note_waking(now, link);
-  if (link.woke_at <= frames.sent_at + link.lag) return false;
-  // If the clock only jumped, `lag` is wrong, and all frames seem old. But the peer then soon shows that it
-  // has heard us since, however long we take to read what came before.
-  if ((open || calls()) && frames.receiver == boot_ && frames.heard != 0)
-    return frames.heard <= link.last_before_waking;
-  return open && now < link.woke_at + (control_.lease / 2);
-}
-
-void FrameLinks::note_waking(Time now, Link& link) const {
-  if (!was_silent(now, link)) return;
-  link.woke_at = link.unsettled_at = now;
-  link.last_before_waking = link.last_sequence;
-}
-
-bool FrameLinks::was_silent(Time now, const Link& link) const {
-  return link.sent_at != kLongAgo && now >= link.sent_at + control_.lease;
-}
-
-bool FrameLinks::wakes(Time now) {
-  return now >= std::exchange(ran_at_, now) + sweep_period() &&
-         std::ranges::any_of(links_, [&](const Link& link) { return was_silent(now, link); });
-}
-
-void FrameLinks::lose_held(Bytes held) {
-  ledger_.dropped[DropCause::kLinkLost] += held;
-  written_off_by_peers_ += held;
-  lost_held_ = held;
-  for (Link& link : links_) {
-    for (Account& sender : link.accounts) sender.in_doubt = sender.received - sender.passed_on;
-  }
-}
-
-// A peer that was paused with us has written nothing off.
-void FrameLinks::show_lost_held(Account& sender, const Frames& frames) {
-  const Bytes most = std::min(std::exchange(sender.in_doubt, Bytes()), lost_held_);
-  if (frames.written_off - sender.received >= Bytes()) return;
-  lost_held_ -= most;
-  written_off_by_peers_.value -= static_cast<std::uint64_t>(most.value);
-}
-
 // A host that is sent nothing else hears of it soon, or it would write off a heartbeat's worth too much.
 void FrameLinks::pass_on(Time until) {
   for (; !arrivals_.empty() && arrivals_.front().at <= until; arrivals_.pop_front()) {
@@ -158,22 +110,25 @@ void FrameLinks::pass_on(Time until) {
   }
 }
 
-void FrameLinks::close(Peer peer, DropCause cause) {
-  if (is_open(peer)) {
-    Account& open = account(peer, links_[peer].peer);
-    written_off_[cause] += open.sent - open.settled;
-    open.settled = open.written_off = open.sent;
+void FrameLinks::close(Peer peer) {
+  if (const Incarnation boot = std::exchange(links_[peer].living, {}); boot != Incarnation()) {
+    Account& dead = account(peer, boot);
+    written_off_ += dead.sent - dead.settled;
+    dead.settled = dead.written_off = dead.sent;
   }
+  stop_using(peer);
+}
+
+void FrameLinks::stop_using(Peer peer) {
   relay_.forget(peer.value);
   links_[peer].peer = Incarnation();
   links_[peer].heard_at = kLongAgo;
   links_[peer].quiet_version = 0;
-  if (!calls()) links_[peer].sent_at = kLongAgo;  // Its silence from now on is no pause.
 }
 
 void FrameLinks::sweep(Time now, Peer peer) {
   const Link& link = links_[peer];
-  if (now >= link.heard_at + control_.lease) close(peer, DropCause::kLinkLost);
+  if (now >= link.heard_at + control_.lease) stop_using(peer);
   if (heartbeat_is_due(now, peer)) to_send_.add(peer);
 }
 
@@ -245,7 +200,6 @@ void FrameLinks::send(Time now, Peer peer, std::span<const SpineId> silent_spine
     drop_pending(now, link);
     if (!calls() && !link.owes_answer) return;
   }
-  note_waking(now, link);
   link.sent_at = now;
 
   Standing standing{.receiver = link.peer,
@@ -285,8 +239,7 @@ void FrameLinks::send(Time now, Peer peer, std::span<const SpineId> silent_spine
 
 Ledger FrameLinks::shown() const {
   Ledger ledger = ledger_;
-  for (const DropCause cause : all_values<DropCause>())
-    ledger.dropped[cause].value += written_off_[cause].value;
+  ledger.dropped[peer_gone()].value += written_off_.value;
   ledger.dropped[DropCause::kLinkLost].value -= written_off_by_peers_.value;
   return ledger;
 }

@@ -14,7 +14,8 @@ namespace heliostat {
 // and the bytes exchanged with each of its boots. Since each message says how many went before it, a receiver
 // counts exactly what the network lost. A peer that dies counts nothing, so what it had not passed on is
 // written off at this end. That shows in the metrics and the recent drops, and not in the ledger, since an
-// observer of all processes can work it out exactly.
+// observer of all processes can work it out exactly. Silence writes nothing off, as the peer may yet pass it
+// on.
 //
 // Each Frames message tells the sender's whole state, and heartbeats repeat it until the peer has
 // acknowledged it. From then on a heartbeat is a bare LinkBeat.
@@ -25,19 +26,15 @@ class FrameLinks {
   // The arguments outlive this.
   FrameLinks(const Site& site, Role peer_role, Incarnation boot, Ledger& ledger);
 
-  // Returns false if the message is a repeat, or so late that its bytes have been counted as lost. Empties
+  // Returns false if the message is a repeat, or later than one that has shown its bytes as lost. Empties
   // the traffic if it was sent to an earlier boot, to which its bytes are charged.
   bool admit(Time now, Peer peer, Frames& frames);
   // Returns whether the beat shows that the peer's last Frames still hold. It does not on a closed link.
   bool admit_beat(Time now, Peer peer);
-  // Its connection has closed.
-  void close(Peer peer) { close(peer, peer_gone()); }
+  // Its connection has closed, so it is taken for dead.
+  void close(Peer peer);
   // All traffic that came by `until` has been passed on. A host holds none for its spines.
   void pass_on(Time until);
-  // True once after a pause of a lease, in which peers will have written off the traffic that is held here.
-  bool wakes(Time now);
-  // Then that traffic is lost. What the peers turn out not to have written off is shown here.
-  void lose_held(Bytes held);
   // Closes the link if it has been silent for a lease, and queues a heartbeat if one is due.
   void sweep(Time now, Peer peer);
   // Call before a sweep that was due at `due`. Time in which this node did not run is no peer's silence.
@@ -81,7 +78,6 @@ class FrameLinks {
     ByteCounter passed_on;    // Of what was received.
     ByteCounter settled;      // Of what was sent: the peer has passed it on, or it has been written off.
     ByteCounter written_off;  // As in a message.
-    Bytes in_doubt;           // The most of `lost_held_` that can have come from it.
   };
   // What had come from one boot of a peer by some time.
   struct Arrival {
@@ -104,13 +100,11 @@ class FrameLinks {
     friend bool operator==(const Standing&, const Standing&) = default;
   };
   struct Link {
-    Incarnation peer;  // The boot that spoke last, or 0 while the link is closed.
+    Incarnation peer;    // The boot that spoke last, or 0 while the link is closed.
+    Incarnation living;  // The same, but a link that closes for silence keeps it.
     std::uint64_t last_sequence = 0;
     Time heard_at = kLongAgo;
     Time sent_at = kLongAgo;
-    Time woke_at = kLongAgo;               // When we last ended a silence of a lease or more.
-    std::uint64_t last_before_waking = 0;  // As `last_sequence`.
-    Duration lag{};  // Of the last message: from when it was sent, by the peer's clock, until it came.
     std::optional<Duration> excused;  // Of our last stall, unless the peer has been heard since.
     Standing told;                    // In our last Frames.
     Time told_at = kLongAgo;          // When those were sent. `sent_at` counts beats too.
@@ -125,17 +119,13 @@ class FrameLinks {
   };
 
   Account& account(Peer peer, Incarnation incarnation);
-  void close(Peer peer, DropCause cause);
+  void stop_using(Peer peer);
   void answer(Peer peer);
   void note_heard(Time now, Peer peer);
   void note_acknowledgements(Peer peer, const Frames& frames);
   [[nodiscard]] bool heartbeat_is_due(Time now, Peer peer) const;
   [[nodiscard]] bool refresh_is_due(Time now, Peer peer) const;
   void send(Time now, Peer peer, std::span<const SpineId> silent_spines, Outbox& out);
-  bool is_written_off(Time now, Link& link, const Frames& frames) const;
-  void note_waking(Time now, Link& link) const;
-  [[nodiscard]] bool was_silent(Time now, const Link& link) const;
-  void show_lost_held(Account& sender, const Frames& frames);
   void drop_pending(Time now, Link& link);
   [[nodiscard]] DropCause peer_gone() const { return calls() ? DropCause::kSwitchDown : DropCause::kTorDown; }
   // The ledger, with what has been written off.
@@ -148,11 +138,9 @@ class FrameLinks {
   Role peer_role_;
   Incarnation boot_;
   Ledger& ledger_;
-  EnumArray<DropCause, ByteCounter> written_off_;
+  ByteCounter written_off_;
   ByteCounter written_off_by_peers_;  // And then found to be lost here.
-  Bytes lost_held_;                   // Of that, what is only taken to have been written off.
-  Time ran_at_ = kLongAgo;
-  std::deque<Arrival> arrivals_;  // That have yet to be passed on.
+  std::deque<Arrival> arrivals_;      // That have yet to be passed on.
   RecentLedger recent_;
   IdVector<Peer, Link> links_;
   WorkList<Peer> to_send_;

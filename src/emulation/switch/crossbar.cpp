@@ -85,13 +85,6 @@ Bytes Crossbar::held() const {
   return held - ByteCounter();
 }
 
-Bytes Crossbar::discard() {
-  const Bytes bytes = held();
-  batcher_.clear();
-  spreads_.clear();
-  return bytes;
-}
-
 Time Crossbar::passed_until(Time now) const {
   if (spreads_.empty() && batcher_.empty()) return now;
   return now - (message_period(site_, kind_) * (joins_many_pairs() ? 2 : 1));

@@ -42,8 +42,6 @@ class Crossbar {
   void forward(Time now, HostId from, Traffic traffic);
   Time advance(Time now);
   [[nodiscard]] Bytes held() const;
-  // Forgets that traffic, and returns its bytes.
-  Bytes discard();
   // Just after advance(): it holds no frame that came by the time returned.
   [[nodiscard]] Time passed_until(Time now) const;
 

@@ -24,10 +24,6 @@ class HostLinks final : public DownlinkPorts {
     if (links_.admit_beat(now, FrameLinks::Peer(host.value))) note_heard(now, host);
   }
   void disconnected(HostId host);
-  // Call before all else. After a long pause, it drops what the crossbar holds.
-  void wake(Time now, Crossbar& crossbar) {
-    if (links_.wakes(now)) links_.lose_held(crossbar.discard());
-  }
   void pass_on(Time until) { links_.pass_on(until); }
   // Asks the hosts to send nothing more through this spine, which is about to restart.
   void leave(Time now, SpineId spine);

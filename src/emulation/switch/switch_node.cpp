@@ -90,7 +90,6 @@ class SwitchNode final : public Node {
       links_.leave(now, spine_);
     }
     const Time agent_due = agent_ && life_ == Life::kServing ? tick_agent(now, out) : kNever;
-    links_.wake(now, crossbar_);
     const Time frames_due = crossbar_.advance(now);
     links_.pass_on(crossbar_.passed_until(now));
     const Time links_due = links_.flush(now, out);
@@ -153,7 +152,6 @@ class SwitchNode final : public Node {
   }
 
   void take(Time now, HostId host, Frames& frames) {
-    links_.wake(now, crossbar_);
     if (!links_.admit(now, host, frames) || frames.traffic.empty()) return;
     if (audit_) {
       update_audit(now);
