@@ -50,9 +50,31 @@ The relay of frames through the agent's thread is gone, with and without gateway
 
 With four or more gateways, the first half carry only control, and connect only to the demand-aware switches. With fewer, a half would have no spare.
 
-Behind gateways every emulated host has two threads, even on one core. Each used to look at the other's work every 2 ms, which for 865 hosts would be 865,000 wake-ups a second at rest. They now do so only within a second of traffic, and otherwise every 32 ms.
-A small host with no gateways keeps one thread, and one connection to each switch.
+Where gateways are so divided, every emulated host has two threads, even on one core. Each used to look at the other's work every 2 ms, which for 865 hosts would be 865,000 wake-ups a second at rest. They now do so only within a second of traffic, and otherwise every 32 ms.
+Otherwise a small host keeps one thread, and one connection to each peer.
 
 ## What was measured
 
-MEASURED
+All on one machine at a load of 100 to 190, so no retarget time was taken.
+
+A node was paused three times under steady traffic, with 4 hosts. One run each.
+
+| Paused | Gateways | Dropped |
+|---|---|---|
+| A demand-aware switch, for 0.4 s; for 1.5 s | 4 | Nothing; nothing |
+| A gateway for control, for 0.4 s | 4 | Nothing |
+| A gateway for frames, for 0.4 s | 4 | 32 GB, nearly all as `buffer_overflow` |
+
+A host still waits `quiet_after_ms` before it leaves a silent gateway, and its links count as quiet by then. A second route that is already connected is what would end that.
+
+**A wrong guess:** that second connections could be had at every size. `bench/crowded-start` has 20 hosts, 2 gateways and 6,000 packets a second, all of which are used.
+
+| Build | Ready after, s |
+|---|---|
+| Before shared heartbeats | 20 |
+| With them | 8, 11 |
+| And streams, with two connections from each host to a gateway | Not in 30, three times of three |
+| And streams, with one | 11, 16 |
+
+Even at its slowest, a host's connection costs 32 packets a second, and there was no room for 20 more. With four gateways and 10,000 packets, dividing them was ready in 7.2 s against 6.0,
+as the connections that control gateways no longer have to static and rotor switches pay for part of it. So a host gets a thread for the sake of gateways only where they are divided.
