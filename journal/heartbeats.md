@@ -21,13 +21,19 @@ The filter that dropped half of the heartbeats on a backed-up connection is gone
 
 ## What was measured
 
-4,096 ToRs laid out for 865 hosts and 45 gateways, on one loaded machine. Only the hosts of one gateway ran, so the spines listed all others as quiet. Frames were counted as they were written to TLS.
+4,096 ToRs laid out for 865 hosts and 46 gateways, on one loaded machine. Only the 19 hosts of one gateway ran, so the spines listed all others as quiet.
+These are the means of six hosts' own counters over 8 s, from 22 s after the start, in one run each. "After" has the [divided gateways](any-route.md) too.
 
-| A host sends, a second | Before | After |
+| A second | Before | After |
 |---|---|---|
-| `Frames`, 6 to 9 s after the start | 758, of the 1,024 that it would send unstarved | 52 |
-| Their size, from a spine | 1,864 bytes | 161 |
-| Renewals | 216, of 256 | 158 |
+| Messages that a host sends and receives | 3,480 | 680 |
+| So, for 865 hosts | 3.0 million | 0.59 million |
+| Bytes to a host | 2,459 kB | 45 kB |
+| Packets, both ways, at those hosts' gateways | 81,000 | 14,000 |
+| Cores of those gateways | 0.41 | 0.31 |
+
+The aim was a sixth, and this is a fifth. By their periods, 320 of the 680 are renewals and their answers, and 200 are reports and theirs. The emulated links, which were 2,048, are about 80.
+Reporting on change is the next step. All 865 hosts were not run at once.
 
 ## Options that lost
 

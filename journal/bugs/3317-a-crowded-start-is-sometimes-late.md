@@ -17,3 +17,11 @@ So replicas' messages do wait for longer than a leader does.
 **Cost.** None, as it is open.
 
 **Test.** That test is unchanged, and so can fail now and then. It passes too often to be a strict expected failure.
+
+## With fewer heartbeats
+
+[Shared heartbeats](../heartbeats.md) shortened the start, and did not close this. With a session for each node, at a load of about 130, it took 20 s before and 8 to 16 s after, in one run and four.
+As the test starts them, in one session and at a load of 150, it took 21 to 46 s before and 17 to 29 s after, but still failed twice in six runs, against once in five.
+
+The network stays full once the handshakes are over: 5,100 packets a second, with 250 to 450 queued. Connections are then at their slowest whatever they carry, so their number sets the load, and not the messages.
+The 128 between gateways and switches send over a quarter of the packets, and the 80 between replicas and switches about a sixth.

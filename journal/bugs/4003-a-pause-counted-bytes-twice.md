@@ -22,5 +22,5 @@ A woken process used to drop what had waited for it, to agree with its peers' wr
 
 **Tests.** `GatewayTest.WhatADeadGatewayHeldGoesByAnotherAndNeitherEndIsTold`, `HostsEnd.CountsNothingAsDroppedThatASilentSpineThenPassesOn` and `PausedSpine.PassesOnAllThatItHeldOrThatWaited`. They replace tests that asserted the old behaviour.
 
-With real processes, the pause of 0.4 s counted no byte twice in 11 runs; it had in about half before. Three more runs did not start in time on the loaded machine.
+With real processes, the pause of 0.4 s counted no byte twice in 12 runs; it had in about half before. Three more runs did not start in time on the loaded machine.
 A switch's pause of 1.5 s counted 11 GB twice before the fix, and lost 201 GB. After it, nothing was lost, in one run each.
