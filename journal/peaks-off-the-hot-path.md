@@ -28,6 +28,20 @@ Samples by `perf` at 5,000 a second, over 1.5 s of traffic at 4,096 ToRs in the 
 
 Two thirds of what noting still cost were cache misses, on the old row and on the sender's totals. Both are now fetched a few rows ahead. In instructions, a burst of `shift` at 1,024 ToRs fell from 5.89 to 4.98 million, and one of `squeeze` from 7.95 to 7.52.
 
+Live at 4,096 ToRs on a quiet machine of 32 cores, with three traces of 3 s and the programs in turn. The later program also has the balancer's cycles, which these traces do not use. Cells are p99 in ms.
+
+| | `drift` | `squeeze` | `shift` |
+|---|---|---|---|
+| Before | 13.1, 12.1, 12.4 | 23.8, 20.0, 56.9 | 25.0, 23.1, 20.5 |
+| After | 13.6, 13.0, 12.8 | 17.9, 17.1, 17.4 | 18.2, 18.5, 17.9 |
+| The bare loop, in the same turns as the last | 12.5, 12.0, 12.1 | 14.7, 14.3, 14.7 | 16.4, 15.9, 17.9 |
+
+`drift` was 0.3 to 0.9 ms slower in each of the three pairs. On a fourth trace it had 12.9, 12.5 and 13.0 against 13.6, 12.3 and 12.7, and its wait for the planner was shorter every time. So that may be noise, but it has not been shown to be.
+
+## What is left
+
+A need of `shift` still waits 1.7 ms for the planner at p50, and 4.4 at p99. The smaller steps that were planned would not touch that, and were left. On a live `squeeze`, applying and splitting stages took 3% of the leader's loop, and the room checks of swaps 2% of the planner.
+
 ## What was not chosen
 
 None of these was built.

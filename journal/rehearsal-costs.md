@@ -88,3 +88,35 @@ Against 102 machines, with rows at their measured cost, one seed and 1.2 s of ea
 
 The last is within 13% everywhere, and the inflated row cost is no longer needed. It was fitted to the figures that it is compared with, and another set of the same machines was twice as slow at p99.
 The speed lies between the 0.5 Gb/s that one connection carried and the 2 of a whole machine. It describes those machines, so the default stays 0.
+
+## Charging for each circuit
+
+This is not in the program yet, as two tests stand in its way. It is kept as [a patch](paths/next-placer-circuit-costs.patch).
+
+Rehearsal gave a p99 of 13.7 ms for a `shift` that took 18.0 live. The hops showed that nearly all of the gap lay before the stage. A planner's units are budgets, and the front counts 20 ns for a fit that takes about 70 with cold caches.
+Nothing was charged for storing a row or its peaks, for applying a stage, or for a switch agent's work.
+
+| For each circuit | ns | From |
+|---|---|---|
+| The planner, beyond its counted work | 140 | Instructions in a burst, and `perf` of a live leader |
+| The leader: logging and preparing; applying and splitting | 40; 80 | `perf`, and the live hops of `shift` |
+| A switch agent: a prepare with its releases; a command with its confirmations | 150; 250 | [`switch_bench`](switch-cost.md) |
+
+The last two rows are shares of `message_us`, so they need no new setting. Cells are p50 / p99 in ms, for one trace of 1.5 s. Live figures are medians of three runs on a quiet machine of 32 cores.
+
+| | ToRs | Live | Without it, by the fast engine | With it, by the full engine | Error at p99 |
+|---|---|---|---|---|---|
+| `drift` | 4,096 | 11.3 / 12.9 | 11.0 / 11.4 | 11.0 / 11.4 | -12% |
+| `squeeze` | | 11.7 / 16.9 | 11.2 / 13.9 | 11.2 / 15.6 | -8% |
+| `shift` | | 14.6 / 18.0 | 12.4 / 13.7 | 15.9 / 18.9 | +5% |
+| `drift` | 1,024 | 11.1 / 12.1 | 10.9 / 11.3 | 10.9 / 11.3 | -7% |
+| `squeeze` | | 11.4 / 14.5 | 11.0 / 12.7 | 11.1 / 12.8 | -12% |
+| `shift` | | 14.3 / 16.1 | 11.3 / 12.5 | 12.1 / 13.2 | **-18%** |
+
+The charges were chosen with these traces in view, and have not been tried on others. The dark time flatters every percentage: of the delay added to it, rehearsal shows only half on `drift`.
+The miss at 1,024 ToRs is no cost of circuits. Live, that burst's commit takes 1.5 ms, which is as long as one of four times the size, and its report takes as long too. Waking idle processes is the likely cause, and was not traced.
+At 4,096, the p50 of `shift` is 9% high, since a rehearsed planner takes a whole burst at once, and a live one takes 1,024 rows a stage.
+At 16,384 ToRs with `buffer_mib = 512`, the fast engine gives p99s of 19.6, 38.2 and 37.5 ms on 0.8 s of each shape, nearly all of it waiting for the planner. No live run was made at that size.
+
+**What failed.** Charging the planner's intake by the row is nearer the truth, and gave 16.7 on `squeeze`. But it reached `Pace` as part of a plan's time, which live it does not. `Pace` cannot shed intake, so under overload it cut plans to their least, and served 13% of the heavy pairs where the test asks for 75.
+So rows and their peaks are charged by the circuit, and traffic with many rows but few moves is still too cheap. Charging them apart needs a second figure in `Plan`.

@@ -8,4 +8,4 @@
 
 **Fix.** Under steady demand the balancer also swaps round a cycle, or gives two links for one if less then overflows: see [pairs that are shut out at both ends](../sharing-scarce-ports.md#pairs-that-are-shut-out-at-both-ends).
 
-**Tests.** `Balance.HopsOfADuplexRingThatStartLateGetTheirShare` and `Balance.ASecondPermutationGetsHalfOfThePorts`. The old program, rehearsed on the first one's ring and chains, ends with six and two.
+**Tests.** `Balance.HopsOfADuplexRingThatStartLateGetTheirShare` and `Balance.ASecondPermutationGetsHalfOfThePorts`. They were not built against the old code. The old program, rehearsed on the same traffic, ends with six links and two on a ring or chain, and with no circuit for the second permutation.
