@@ -2,11 +2,11 @@
 
 namespace heliostat {
 
-void RestKeeper::inform(Time now, Planner& planner, const CommittedState& state) {
-  if ((!rests_ && state.room_waits().empty()) || now < inform_at_) return;
+void RestKeeper::inform(Time now, Planner& planner, const CommittedState& committed) {
+  if ((!rests_ && committed.room_waits().empty()) || now < inform_at_) return;
   inform_at_ = next_multiple(now, control_.report_period);
   TrialNews news{.number = rests_ ? rests_->number : 0, .overflow = demand_.overflow()};
-  news.hosts_behind = demand_.first_behind(state.facts().orders_id).has_value();
+  news.hosts_behind = demand_.first_behind(committed.facts().orders_id).has_value();
   for (auto& [spine, state] : spines_) {
     const std::optional<SwitchLinks::RestWord> word = switches_.rests_at(spine);
     // A switch that does not serve may have restarted, and so have forgotten a lapse.

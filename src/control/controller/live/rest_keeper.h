@@ -17,7 +17,7 @@ class RestKeeper {
       : control_(fabric.control), demand_(demand), switches_(switches) {}
 
   // Call before the planner's turn.
-  void inform(Time now, Planner& planner, const CommittedState& state);
+  void inform(Time now, Planner& planner, const CommittedState& committed);
   // Call after it. Null ends all rests. Returns when to call both again.
   Time send(Time now, Rests rests, Outbox& out);
   // Call as the leader steps down.

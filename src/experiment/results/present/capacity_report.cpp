@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "experiment/results/distribution.h"
 #include "experiment/results/figures.h"
 #include "experiment/results/present/ranking.h"
 #include "experiment/results/present/report_page.h"
