@@ -14,7 +14,7 @@
 - The switch reports the last number that lapsed. The leader gives a new one, and the trials on that spine begin again from nothing.
 - A trial passes only on a status that was heard after its proof was complete. Otherwise a switch that is cut off would stand by its last word for 250 ms.
 
-**The guess that had held it up** was that trials which begin again would never end on a busy machine. These are live drains of a spine with four circuits of 90 Gb/s, at 16 ToRs, each of which needs a trial. They give the time from the request to `done`, in ms.
+**The worry that had held it up** was that trials which begin again would never end on a busy machine. These are live drains of a spine with four circuits of 90 Gb/s, at 16 ToRs, each of which needs a trial. They give the time from the request to `done`, in ms.
 
 | Machine | Runs of each | Lapse after 250 ms | After 20 ms |
 |---|---|---|---|
@@ -22,6 +22,8 @@
 | Both clusters on 2 of those cores, beside four busy loops | 6 | 332 to 358 | 342 to 355 |
 
 The scheduler wakes a process that mostly sleeps well within 15 ms. This was not measured between machines, or under a hypervisor that takes cores away for longer.
+So these runs were too kind, and the worry was right. A model that tested the core then stalled the leader for 25 ms in every 200, as a container's quota does. A harmless drain was not done in 20 s, where it had taken 0.5 (bug 4262).
+`journal/paths/next-claims-longer-rests.patch` lets a leader lengthen its rests once they have lapsed.
 
 **Cost.** Where the leader, or its link to a switch, stalls for over 15 ms in every 250, no trial there passes, and an unforced removal waits. It drops nothing meanwhile, and a higher `stuck_after_ms` ends it.
 While anything rests, the leader sends 200 small messages a second to each switch that has a rest, and hears about 100.

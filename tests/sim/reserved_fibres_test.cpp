@@ -92,6 +92,14 @@ TEST_P(ReservedFibres, SoDoesAForcedPin) {
   EXPECT_THAT(rivals_lit(), UnorderedElementsAre(0, 2));
 }
 
+TEST_P(ReservedFibres, NoJobAdoptsACircuitForWhoseFibreAPinWaits) {
+  fill_the_bundle_with_needed_circuits();
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(SetPins{.pin = {rivals_[2]}}), Outcome::kCommitted);
+  EXPECT_EQ(outcome_of(job_on("a", 0)), Outcome::kDone);
+  EXPECT_EQ(outcome_of(job_on("b", 1)), Outcome::kRefused);
+}
+
 TEST_P(ReservedFibres, ALinkIsAsBusyAsBothOfItsDirections) {
   for (const int each : {0, 1}) ASSERT_EQ(outcome_of(connect(rivals_[each])), Outcome::kDone);
   send({stream(0, 2), {rivals_[1].dst.value, rivals_[1].src.value, gbps(90)}});

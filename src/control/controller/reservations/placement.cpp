@@ -218,12 +218,26 @@ const Placement::Spines& Placement::open_to(JobLink link) {
   return known->second;
 }
 
+// A pin or a job may be waiting for the fibre of one of the operator's circuits, as it may for its ports.
+bool Placement::would_keep_its_fibres(const Circuit& adopted) const {
+  const std::optional<BundleId> bundle = fixed_.overfull_bundle(adopted);
+  if (!bundle || view_.site.cabling.plain()) return true;
+  const auto is_adopted = [&](const Circuit& link) { return link == adopted || settled_.contains(link); };
+  const auto stays = [&](const Circuit& each) {
+    return !operators_.wiring().has(each) || is_adopted(each) ||
+           (duplex_ && is_adopted({each.spine, each.dst, each.src}));
+  };
+  return std::cmp_less_equal(std::ranges::count_if(fixed_.circuits_in(*bundle), stays),
+                             view_.site.cabling.capacity(*bundle));
+}
+
 // Gives the link a circuit that is there already, if there is one.
 bool Placement::take_wired(JobLink link) {
   return std::ranges::any_of(all_.wiring().spines(), [&](SpineId spine) {
     const Circuit circuit{spine, link.first, link.second};
     if (operators_.wiring().has(circuit))
-      return fixed_.wiring().has(circuit) && is_usable(circuit) && settled_.insert(circuit).second;
+      return fixed_.wiring().has(circuit) && is_usable(circuit) && would_keep_its_fibres(circuit) &&
+             settled_.insert(circuit).second;
     if (!view_.state.wiring().has(circuit) || !all_.has_room_for(circuit) || !open_to(link)[spine.value])
       return false;
     put(circuit);

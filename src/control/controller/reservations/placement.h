@@ -82,6 +82,7 @@ class Placement {
   };
 
   const Spines& open_to(JobLink link);
+  [[nodiscard]] bool would_keep_its_fibres(const Circuit& adopted) const;
   bool take_wired(JobLink link);
   Checked<> survey(JobLink link);
   [[nodiscard]] Checked<> check_needs() const;
