@@ -7,7 +7,8 @@
  *
  * A replica is `current` if it has run ever since its generation was shown to stand. One that was off for the command is not.
  * Replica 3 is a spare, which the old leader may make a voter in place of replica 2, unknown to that one. One switch may be
- * emptied, and then counts only once it is vouched for. A round of questions is one step, as in vouching.pml.
+ * emptied, and then counts only once it is vouched for. Before the command, switches may be moved: each then answers from an
+ * empty folder, and its old one may run again. A round of questions is one step, as in vouching.pml.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */
@@ -26,6 +27,7 @@ byte running = 15, current = 15, voters = FIRST_VOTERS;
 byte survivors;                 /* They have left the old generation. */
 byte unaware = SWITCHES, blank; /* How many switches would accept the old generation, and how many are emptied. */
 bool emptied;
+byte moved;                     /* How many of those that the command does not reach have been moved. */
 
 /* Whom the next step reaches: a set of replicas, and a number of switches. */
 byte side, reached;
@@ -51,12 +53,18 @@ byte side, reached;
 #define VOUCHES ENOUGH
 #endif
 
+#ifdef MOVED_SWITCHES_COUNT
+#define TOLD (reached + moved)
+#else
+#define TOLD reached
+#endif
+
 #ifdef DONE_WITHOUT_THE_SWITCHES
 #define SHUTS_OUT true
 #elif defined(HALF_WITH_NO_VOTER_LEFT)
-#define SHUTS_OUT HALF(reached)
+#define SHUTS_OUT HALF(TOLD)
 #else
-#define SHUTS_OUT (MOST(reached) || HALF(reached) && (running & FIRST_VOTERS) != 0)
+#define SHUTS_OUT (MOST(TOLD) || HALF(TOLD) && (running & FIRST_VOTERS) != 0)
 #endif
 
 active proctype cluster() {
@@ -71,13 +79,14 @@ end:
 #endif
      }
   :: running = running | side
+  :: d_step { survivors == 0 && moved < SWITCHES; moved++ }
   :: d_step { LEADS && (MOST(reached) || ALL_FOLLOW || (OLD_SIDE & current) != 0); current = current | OLD_SIDE }
   :: d_step { LEADS && ENOUGH && HAS(running & ~survivors, 3); voters = LATER_VOTERS }
   :: d_step { survivors != 0 && !emptied && unaware < SWITCHES; emptied = true; blank = 1 }
   :: d_step { LEADS && VOUCHES; unaware = unaware + blank; blank = 0 }
   :: d_step {
        /* Every replica that runs takes part in the resume, and the command names all the others. */
-       survivors == 0 && running != 0 && SHUTS_OUT;
+       survivors == 0 && running != 0 && reached + moved <= SWITCHES && SHUTS_OUT;
        survivors = running;
        unaware = SWITCHES - reached
      }

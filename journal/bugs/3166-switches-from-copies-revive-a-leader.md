@@ -63,6 +63,8 @@ A reboot beside a missing voter stopped them already. A fabric with no demand-aw
 
 **Tests.** `TwoRooms` in `tests/sim/switch_quorum_test.cpp`. `RolledBack.ThoseGivenUpServeNothingThoughTheyHearNobodyElse` was the expected failure, and passes.
 
+[Bug 4261](4261-a-resume-counted-the-wrong-switches.md) closed three ways round the command's count, and lists what is left of those.
+
 ## What is left
 
 Replicas that are named while they still run, cut off, break the operator's word, and the proof above says that nothing can stop them.

@@ -52,7 +52,7 @@ Result<OperatorReply> await_switches(const Cluster& cluster, const PlannedResume
     Survey switches;
     ask_switches(*cluster.site, switches);
     HELIO_TRY(conduct(cluster, switches));
-    told = switches_told(*cluster.site, plan, switches);
+    told = switches_told(plan, switches);
   }
   if (told >= plan.switches_to_tell) return done;
   return OperatorReply{

@@ -229,17 +229,26 @@ std::size_t switches_to_shut_out(const Site& site, const ControllerStatus& best,
   return keeps_a_voter && switches > 0 ? (switches + 1) / 2 : switches / 2 + 1;
 }
 
-Result<> check_switches_answer(const Site& site, const Survey& survey, std::size_t needed) {
-  std::size_t answering = 0;
-  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
-    answering += survey.answer<Record>(node_of(spine)) != nullptr ? 1 : 0;
-  if (answering >= needed) return {};
-  return failed(
-      "only {} of {} demand-aware switches answer, and it takes {} to shut out the replicas that you give "
-      "up. "
-      "If those started again, they could confirm requests, which would be lost. Start or move the switches "
-      "first. Or see to it that those replicas' data folders never run again, and add --destroyed",
-      answering, site.fabric.demand_aware.spines, needed);
+// Whether `named` has most of the voters that the best log has, or most of those that some switch has obeyed.
+bool are_most_of_known_voters(ReplicaSet named, const ControllerStatus& best,
+                              const std::vector<Origin>& origins) {
+  const auto has_most_of = [&](ReplicaSet voters) { return (voters & named).size() >= voters.majority(); };
+  ReplicaSet voters;
+  for (const ReplicaView& member : best.replicas) {
+    if (member.voter) voters.add(member.id);
+  }
+  return has_most_of(voters) || std::ranges::any_of(origins, has_most_of, &Origin::voters);
+}
+
+// The switches that answer. A blank one may have been moved, and its old folder may then start again beside
+// the replicas that are given up.
+std::vector<SpineId> answering_switches(const Site& site, const Survey& survey, bool blank_too) {
+  std::vector<SpineId> answering;
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
+    const auto* record = survey.answer<Record>(node_of(spine));
+    if (record != nullptr && (blank_too || !record->blank)) answering.push_back(spine);
+  }
+  return answering;
 }
 
 std::string joined_ids(ReplicaSet replicas, std::string_view separator) {
@@ -294,14 +303,13 @@ void ask_switches(const Site& site, Survey& survey) {
     survey.ask(node_of(spine), RecordRequest{.events = false});
 }
 
-std::size_t switches_told(const Site& site, const PlannedResume& plan, const Survey& survey) {
+std::size_t switches_told(const PlannedResume& plan, const Survey& survey) {
   const auto has_stored = [&](SpineId spine) {
     const auto* record = survey.answer<Record>(node_of(spine));
     return record != nullptr && record->remembers &&
            generation_of(record->term) > generation_of(plan.request.above);
   };
-  return static_cast<std::size_t>(
-      std::ranges::count_if(site.fabric.spines(SpineKind::kDemandAware), has_stored));
+  return static_cast<std::size_t>(std::ranges::count_if(plan.witnesses, has_stored));
 }
 
 LogPosition end_of_best_log(const Site& site, std::span<const NodeId> replicas, const Survey& survey) {
@@ -355,11 +363,21 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     return failed("{}; or if no such log is left, add {} to the command", may_hold_the_log(doubtful),
                   joined_ids(doubtful, " "));
   }
-  // If most voters are left with the log, the others are too few to elect a leader.
+  // If most voters are left with the log, the others can lead only if they were forced on by themselves. A
+  // leader among those left shows nothing, as it may have stepped down by the time that it is asked.
+  const bool could_lead = are_most_of_known_voters(named, best, remembered_origins(site, survey));
   const bool may_return =
-      !gone.empty() && !given_up.destroyed && !best.leading && !most_voters_hold(best, survey);
+      !gone.empty() && !given_up.destroyed && (could_lead || !most_voters_hold(best, survey));
   const std::size_t to_tell = may_return ? switches_to_shut_out(site, best, replies) : 0;
-  HELIO_TRY(check_switches_answer(site, survey, to_tell));
+  std::vector<SpineId> witnesses = answering_switches(site, survey, !could_lead);
+  if (witnesses.size() < to_tell) {
+    return failed(
+        "only {} of {} demand-aware switches answer{}, and it takes {} to shut out the replicas that you "
+        "give up. If those started again, they could confirm requests, which would be lost. Start the "
+        "switches first. Or see to it that those replicas' data folders never run again, and add --destroyed",
+        witnesses.size(), site.fabric.demand_aware.spines, could_lead ? " from their own data folders" : "",
+        to_tell);
+  }
   Resume resume;
   for (const OperatorReply* reply : replies) resume.hear_all_of(reply->status->origin.resume);
   for (const OperatorReply* reply : replies) resume.hear_of(generation_of(reply->status->term));
@@ -374,8 +392,10 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     after = std::max(after, record->origin.resumed_at);
   }
   resume.hear_all_of(held);  // These come last, so that they are the last to be forgotten.
-  return PlannedResume{
-      node_of(best.replica), {.gone = gone, .above = above, .after = after, .resume = resume}, to_tell};
+  return PlannedResume{node_of(best.replica),
+                       {.gone = gone, .above = above, .after = after, .resume = resume},
+                       to_tell,
+                       std::move(witnesses)};
 }
 
 std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,

@@ -12,6 +12,7 @@ struct PlannedResume {
   ForceResume request;
   // How many demand-aware switches must have stored the resume, before those that it gives up can do no harm.
   std::size_t switches_to_tell = 0;
+  std::vector<SpineId> witnesses;  // Those that count toward that.
 };
 
 // What an operator says of the replicas that a resume gives up.
@@ -38,14 +39,15 @@ LogPosition end_of_best_log(const Site& site, std::span<const NodeId> replicas, 
 // resume would lose. So could a replica that runs and cannot be talked to, and a spare that may have been
 // made a voter, as one of `later_logs` may. Also refuses to choose between logs that were forced apart,
 // unless the switches show which one served. Unless those given up are destroyed, it refuses if they could
-// start again and serve with switches that have not answered (spec/given_up.pml).
+// start again and serve with switches that have not answered, or with the old folders of those that were
+// moved (spec/given_up.pml).
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
                                   const GivenUp& given_up, const Survey& survey, ReplicaSet later_logs = {});
 
 // Adds the questions that switches_told() needs.
 void ask_switches(const Site& site, Survey& survey);
-// How many demand-aware switches have answered that they have stored that resume.
-std::size_t switches_told(const Site& site, const PlannedResume& plan, const Survey& survey);
+// How many of the plan's witnesses have answered that they have stored that resume.
+std::size_t switches_told(const PlannedResume& plan, const Survey& survey);
 
 // A replica's `refusal` may advise a forced resume. Adds what an operator must know first, and has the
 // command name the silent spares that nothing rules out, but none that is known to have been made a voter.
