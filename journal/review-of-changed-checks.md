@@ -341,3 +341,44 @@ Seven new records of 60 to 110 s, on its two duplex fabrics and four of them wit
 
 The other three are one job, which was granted circuits on a spine a moment before a forced drain of it. Those never lit, so the drain rightly ended. The list went on naming that spine for about half a second, and counted the circuits there as dark.
 No traffic was affected, and no promise is broken. But a check that is held to safe drains must allow a listed circuit that is dark.
+
+## A fourth reading
+
+A model that wrote none of these changes read the fixes of bugs 3164, 3166, 3295 and 3309 against `a6789b72`. It ran `17e462fb` as a user would. It then wrote the fix of bug 4261, which nobody else has read.
+
+### The narrower promise 4
+
+| Question | Verdict |
+|---|---|
+| Is the proof right? | Yes. A cut-off majority cannot tell a dead rest from one that was forced. It shows that an operator's word is needed. The narrowing follows only from the further choice to accept the weaker word with exactly half of the switches, which the journal gives reasons for |
+| Does the code follow `spec/given_up.pml`? | The leader's side does. The command's side did not: it had two ways to skip the count that the model always makes, and the model moved no switch before the command |
+| Could a confirmed request still be lost? | **Yes, in three ways,** each shown live and now fixed: [bug 4261](bugs/4261-a-resume-counted-the-wrong-switches.md). What is left is listed there and in bug 3166. So no promise should say, without those exceptions, that replicas which were given up confirm nothing |
+| Is an ordinary cluster stuck where it was not? | Only with exactly half of the switches down, as below. `status` then names both remedies, and both worked |
+
+These ran with three replicas and exactly half of the switches down. Fabrics of 2 and of 16 gave the same results. The voters were changed by `replica add` and `remove`, not by a leader's own call for a spare.
+
+| After | Requests |
+|---|---|
+| A first start (run with 2 switches only) | Taken |
+| A rolling restart, with the first voters or later ones | Taken |
+| A restart of all the first voters together | Taken |
+| A restart of two voters in turn, with the third down | Taken |
+| A restart of two voters together, with the third down | Refused until one more switch has answered once, or the third is back |
+| A restart of all voters together, once they have ever changed | Refused. `force-resume` with no numbers ends that, and starts no generation |
+
+The last row lasts for the life of the log. So where the promise says that the return of all the first voters is enough, it must add that the voters have never changed.
+
+### Changed tests
+
+| Check | Change | Verdict |
+|---|---|---|
+| `test_rival_resumes` | The resume with no switch gives `--destroyed` | As strict. The word is untrue there, so the rivals arise as before, and no assertion changed |
+| `test_every_process_refuses_a_revoked_operator...` | Waits for the name to follow the listed ones in the keyring | As strict. It is only a wait, and the refusal after the restart is still asserted. It does depend on the order of the file's fields |
+| `ReissuedName.StaysRevokedThoughThatLogIsLostToo` | Passes now, and hands the replicas the keyring | Stricter in what it asserts. It assumes that the keyring is passed on, which the new case in `test_backups.py` covers with real processes |
+| `RolledBack.ThoseGivenUpServeNothing...` | No longer an expected failure | Stricter |
+| `damage_test.cpp`, `test_upgrade_from_0_7_and_0_8.py` | The next unknown version, and a second release | As strict, and wider |
+| `RestsLapseWhenEveryReplicaFreezes`, `...LosesTheSwitch` | `stuck_after` in place of `quiet_after` | Stricter. The first has the steps and limit of the expected failure that was removed |
+| `TrialOfARotor.EndsWithoutAMajority` | No drop from 1 s to 8 s, not from 7 to 8. Waits 2 s more at the end | Stricter during the outage. Looser after it, with good reason: the trial is made again, and a failed trial drops a little |
+| `prepare_check.cpp` | The shorter limit, and renewals | Stricter. As before, it lets a repeated rest return after a lapse. The model and `ATrialThatWasBrokenBeginsAgain` cover that |
+
+The tighter lapse has a cost that no test shows an operator: [bug 4262](bugs/4262-short-stalls-keep-a-drain-waiting.md).

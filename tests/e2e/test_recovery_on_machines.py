@@ -183,6 +183,7 @@ def test_nor_is_one_that_was_added_after_the_other_folders_were_copied(machines,
     for host in machines.hosts:
         shutil.copytree(machines.root / host, machines.root / "copies" / host)
     machines.start()
+    machines.heliostat("cluster", "wait")  # The spare's supervisor must run before it can be reloaded.
     machines.serving()
     replace_2_by_3(machines)
     shutil.copytree(machines.log_of(3), machines.root / "copies" / late / "var/data/controller-3")
