@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(heliostat VERSION 0.8.0 LANGUAGES CXX)
+project(heliostat VERSION 0.9.0 LANGUAGES CXX)
 
 option(HELIOSTAT_TESTS "Build the tests and benchmarks" OFF)
 option(HELIOSTAT_CHECK_ODR "Fail the link if a name has two different definitions" OFF)
