@@ -25,3 +25,5 @@ As the test starts them, in one session and at a load of 150, it took 21 to 46 s
 
 The network stays full once the handshakes are over: 5,100 packets a second, with 250 to 450 queued. Connections are then at their slowest whatever they carry, so their number sets the load, and not the messages.
 The 128 between gateways and switches send over a quarter of the packets, and the 80 between replicas and switches about a sixth.
+
+On a quiet machine, with shared heartbeats and before streams, 18 starts of 18 were ready, in 8.0 to 12.6 s.
