@@ -39,3 +39,18 @@ A host with no traffic and no news now reports once in a third of `stale_after_m
 It reports in every period again as soon as an answer is overdue, so it leaves a silent collector after 50 ms, where it took 30. The cost is that an idle host's rows outlast a stall of 70 to 100 ms, where they outlasted 90 to 100.
 
 Hosts with steady traffic still report in every period. Real counters never repeat exactly, so they would need the collector's test of what is news, and a way to ask for exact rates.
+
+## What was measured
+
+Processor time of one period, in µs, with 40 boxes on and 16 spines. It is the median of 400 periods, from a small program that calls only this code, on a machine that was very busy.
+
+| Boxes off | Judging them, before | After | Asking whether each is reached, before | After |
+|---|---|---|---|---|
+| 1,024 | 3,100 | 4 | 300 | 16 |
+| 4,056 | 20,400 | 12 | 1,300 | 63 |
+| 16,344 | 95,600 | 52 | 6,000 | 262 |
+
+So with 4,056 off, a period's work took two periods. The worst period now, in which all of them are judged at once, takes 1.3 ms.
+
+The live figures have not been measured again, for want of a quiet machine: neither the leader's p99 nor the idle collector's packets. By count, that collector now takes 3,100 reports a second and sends as many answers, with 600 updates.
+That is 15% of its budget, before bare acknowledgements.
