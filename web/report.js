@@ -315,6 +315,11 @@ function showRun(run) {
   if (report.runs.length > 1) fill("shown", `In detail: ${run.name}`);
   percentileChart("percentiles", [run]);
   const parts = [jobTable, stepChart, waitChart, trafficCharts, heatMaps, sufferers, worstTors, worstPairs, accountTables, guessTable];
+  // A run that emulated no traffic has only zeros for these, which would pass for measurements.
+  for (const id of ["paths", "drops", "buffers", "suffered", "worst-tors", "bytes"]) {
+    const card = byId(id).parentElement;
+    if (card) card.style.display = run.summary.setup.control_only ? "none" : "";
+  }
   for (const show of parts) show(run);
   document.querySelectorAll("#tabs button")
     .forEach((tab, i) => tab.setAttribute("aria-pressed", `${report.runs[i] === run}`));

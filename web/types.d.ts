@@ -140,6 +140,7 @@ interface Summary {
     hosts: number;
     spines: { static: number; rotor: number; demand_aware: number };
     packet_link_gbps?: number;
+    control_only?: boolean;
     dark_ms: number;
     buffer_bytes: number;
     trace_bytes: number;

@@ -46,6 +46,21 @@ def test_a_run_times_circuits_and_claims_nothing_about_bytes(heliostat, tmp_path
     assert "no traffic was emulated" in said and "every byte" not in said and "delivered" not in said
 
 
+def test_the_report_shows_no_figure_of_traffic(heliostat, tmp_path, browser):
+    """Bug 4283."""
+    write_inputs(tmp_path, 1)
+    heliostat(*RUN)
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--out", "s")
+    heliostat("report", "r", "s", "--out", "both.html")
+    browser.get((tmp_path / "r/report.html").as_uri())
+    shown = browser.find_element("tag name", "body").text.lower()
+    assert "p99 retarget" in shown
+    assert [word for word in ("dropped", "delivered", "buffer") if word in shown] == []
+    browser.get((tmp_path / "both.html").as_uri())
+    assert "not ranked" in browser.find_element("id", "headline").text
+    assert "dropped - " in " ".join(browser.find_element("id", "side-by-side").text.split())
+
+
 def test_a_run_goes_on_through_the_loss_of_its_leader_and_a_host(heliostat, tmp_path):
     write_inputs(tmp_path, 4)
     faults = [(500, "kill", "leader"), (600, "kill", "tor:1"), (900, "restart", "tor:1")]

@@ -1,6 +1,8 @@
 // The [control] section of a fabric file: reports, leases and the pace of the loop.
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace heliostat {

@@ -61,6 +61,7 @@ std::string outcome(const Candidate& only) {
   } else {
     text += "99% of needs had a circuit within " + milliseconds(*p99);
   }
+  if (is_control_only(summary)) return text + ".";
   return fmt::format("{}, and {}.", text, losses(summary).value_or("nothing was dropped"));
 }
 
@@ -181,6 +182,9 @@ Judgement judge(std::span<const Candidate> candidates) {
     verdict.headline = "No candidate passes.";
   } else if (passing.size() == 1) {
     verdict.headline = fmt::format("{} is the only candidate that passes.", candidates[passing.front()].name);
+  } else if (std::ranges::any_of(passing,
+                                 [&](std::size_t at) { return is_control_only(candidates[at].summary); })) {
+    verdict.headline = "These are not ranked, as a run that emulated no traffic has no drops to compare.";
   } else {
     const Ranking ranking = rank_by_best_model(candidates, passing);
     verdict.headline = ranking.reason;
@@ -219,10 +223,13 @@ Json main_measures(const Json& summary, bool with_jobs) {
   add("moves per need", number(score.at("moves_per_need")));
   add("circuits lit in vain", count(score.at("circuits_in_vain")));
   add("stale circuits", count(score.value("circuits_stale", Json())));  // Older results lack it.
-  add("delivered", size(summary.at("bytes").at("delivered")));
-  add("dropped", size(dropped_bytes(summary)));
-  add("mean queueing", microseconds(summary.at("mean_queueing_us")));
-  add("fullest buffer", size(summary.at("peak_buffer_bytes")));
+  const auto add_of_traffic = [&](std::string_view label, const std::string& text) {
+    add(label, is_control_only(summary) ? "-" : text);
+  };
+  add_of_traffic("delivered", size(summary.at("bytes").at("delivered")));
+  add_of_traffic("dropped", size(dropped_bytes(summary)));
+  add_of_traffic("mean queueing", microseconds(summary.at("mean_queueing_us")));
+  add_of_traffic("fullest buffer", size(summary.at("peak_buffer_bytes")));
   add("p50 flow completion", milliseconds(summary.at("flows").at("p50_ms")));
   add("p99 flow completion", milliseconds(summary.at("flows").at("p99_ms")));
   add("slowest flow", milliseconds(summary.at("flows").at("max_ms")));
