@@ -23,10 +23,10 @@
 
 The scheduler wakes a process that mostly sleeps well within 15 ms. This was not measured between machines, or under a hypervisor that takes cores away for longer.
 So these runs were too kind, and the worry was right. A model that tested the core then stalled the leader for 25 ms in every 200, as a container's quota does. A harmless drain was not done in 20 s, where it had taken 0.5 (bug 4262).
-`journal/paths/next-claims-longer-rests.patch` lets a leader lengthen its rests once they have lapsed.
+A leader now lengthens a spine's rests once they have lapsed.
 
-**Cost.** Where the leader, or its link to a switch, stalls for over 15 ms in every 250, no trial there passes, and an unforced removal waits. It drops nothing meanwhile, and a higher `stuck_after_ms` ends it.
+**Cost.** The bound is `stuck_after_ms` only until a rest on that spine has lapsed. Each lapse doubles it, up to `quiet_after_ms`, until nothing rests there.
 While anything rests, the leader sends 200 small messages a second to each switch that has a rest, and hears about 100.
 
 **Tests.** `Trying.RestsLapseWhenEveryReplicaFreezes` and `RestsLapseWhenTheLeaderLosesTheSwitch` now allow `stuck_after_ms`; the former was the expected failure under another name. The fault simulation's limit is as tight.
-`ATrialThatWasBrokenBeginsAgain` and `ATrialDoesNotPassOnTheOldWordOfASilentSwitch` hold the three rules.
+`ATrialThatWasBrokenBeginsAgainWithLongerRests` and `ATrialDoesNotPassOnTheOldWordOfASilentSwitch` hold the three rules.

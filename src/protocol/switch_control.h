@@ -70,13 +70,14 @@ struct SwitchPrepare {
 // All the committed circuits of a spine that are to rest: they stay lit and granted, but carry nothing.
 // That shows what removing them would do, and is undone within a round trip. It is no epoch, and is not
 // logged. The switch forgets it when a newer token comes, when its connection to the leader breaks, or unless
-// it is repeated within `stuck_after`. A number that has lapsed is never in force again, so a status that
+// it is repeated within `lasts`. A number that has lapsed is never in force again, so a status that
 // names one shows that its circuits have rested without a break.
 struct SwitchRest {
   Token token;               // As in a prepare.
   std::uint64_t number = 0;  // Rises when the circuits change. Ignored if the token has had a higher one.
   std::vector<Circuit> circuits;
   bool renews = false;  // It lists no circuits, and only keeps this number in force if it is.
+  Duration lasts{};     // The switch holds it between its own `stuck_after` and `quiet_after`.
 
   [[nodiscard]] bool well_formed() const { return std::ranges::is_sorted(circuits); }
 };

@@ -119,7 +119,7 @@ TEST_F(Trying, RestsLapseWhenEveryReplicaFreezes) {
   expect_back_within(site_.fabric.control.stuck_after + 30ms);
 }
 
-TEST_F(Trying, ATrialThatWasBrokenBeginsAgain) {
+TEST_F(Trying, ATrialThatWasBrokenBeginsAgainWithLongerRests) {
   rest_two_circuits();
   const NodeId leading = leader().first;
   // Each break is over `stuck_after`, and each rest between two is shorter than a trial.
@@ -128,9 +128,12 @@ TEST_F(Trying, ATrialThatWasBrokenBeginsAgain) {
     wait(30ms);
     conditions_.cut.clear();
     wait(150ms);
+    // An unbroken trial would have passed by now.
+    if (breaks == 0) {
+      EXPECT_EQ(lit(4).size(), 2);
+    }
   }
-  EXPECT_EQ(lit(4).size(), 2);
-  EXPECT_EQ(end(drain(600ms)).outcome, Outcome::kDone);
+  EXPECT_EQ(lit(4).size(), 0);
 }
 
 TEST_F(Trying, ATrialDoesNotPassOnTheOldWordOfASilentSwitch) {

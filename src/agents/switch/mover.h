@@ -149,7 +149,7 @@ class Mover : public SessionListener {
   SpineView& device_ = *view_;
   const Matching& mirrors_ = view_->matching();
   PreparedCircuits prepared_;
-  RestingCircuits rests_{site_.fabric.control.stuck_after, to_step_};
+  RestingCircuits rests_{site_.fabric.control, to_step_};
   PortTimers recalls_;
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
   boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.

@@ -5,7 +5,7 @@ namespace heliostat {
 void RestingCircuits::take(Time now, const SwitchRest& rest) {
   if (rest.number < number_ || rest.number == lapsed_ || (rest.renews && rest.number != number())) return;
   number_ = rest.number;
-  lapses_at_ = now + lasts_;
+  lapses_at_ = now + std::max(control_.stuck_after, std::min(rest.lasts, control_.quiet_after));
   if (!rest.renews) replace(rest.circuits);
 }
 

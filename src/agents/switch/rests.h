@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/work_list.h"
+#include "fabric/fabric.h"
 #include "protocol/switch_control.h"
 
 namespace heliostat {
@@ -9,8 +10,9 @@ namespace heliostat {
 // spec/prepare.pml for the model.
 class RestingCircuits {
  public:
-  // Whenever a rest begins or ends, its sender is added to `to_step`, which outlives this.
-  RestingCircuits(Duration lasts, WorkList<TorId>& to_step) : lasts_(lasts), to_step_(to_step) {}
+  // Whenever a rest begins or ends, its sender is added to `to_step`, and both arguments outlive this.
+  RestingCircuits(const ControlSettings& control, WorkList<TorId>& to_step)
+      : control_(control), to_step_(to_step) {}
 
   // Its token must be the highest that the switch has heard.
   void take(Time now, const SwitchRest& rest);
@@ -30,7 +32,7 @@ class RestingCircuits {
  private:
   void replace(std::vector<Circuit> circuits);
 
-  Duration lasts_;
+  const ControlSettings& control_;
   WorkList<TorId>& to_step_;
   std::vector<Circuit> circuits_;  // Sorted.
   std::uint64_t number_ = 0;

@@ -27,7 +27,9 @@ void PrepareCheck::received(Time now, Life to, NodeId /*from*/, const Message& m
     if (rest->token != state.token || rest->number < state.rest.number) return;
     if (rest->renews && rest->number != state.rest.number) return;
     if (!rest->renews) state.rest = *rest;
-    state.rests_until = now + site_.fabric.control.stuck_after * 102 / 100;
+    const ControlSettings& control = site_.fabric.control;
+    state.rests_until =
+        now + std::max(control.stuck_after, std::min(rest->lasts, control.quiet_after)) * 102 / 100;
     state.rest_is_overdue = false;
   } else if (const auto* uplink = std::get_if<Uplink>(&message)) {
     take_releases(state, *uplink);

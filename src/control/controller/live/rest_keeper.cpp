@@ -16,6 +16,7 @@ void RestKeeper::inform(Time now, Planner& planner, const CommittedState& commit
     }
     if (word && word->lapsed == state.message.number) {
       state.message.number = ++number_;
+      state.lasts = std::min(2 * std::max(state.lasts, control_.stuck_after), control_.quiet_after);
       state.sent_at = kLongAgo;
     }
     if (word && word->in_force == state.message.number) {
@@ -32,11 +33,14 @@ Time RestKeeper::send(Time now, Rests rests, Outbox& out) {
   for (auto& [spine, state] : spines_) {
     if (now >= state.sent_at + control_.heartbeat()) {
       state.sent_at = state.renewed_at = now;
+      state.message.lasts = state.lasts;
       out.send(node_of(spine), state.message);
     } else if (now >= state.renewed_at + between_renewals()) {
       state.renewed_at = now;
-      out.send(node_of(spine),
-               SwitchRest{.token = switches_.token(), .number = state.message.number, .renews = true});
+      out.send(node_of(spine), SwitchRest{.token = switches_.token(),
+                                          .number = state.message.number,
+                                          .renews = true,
+                                          .lasts = state.lasts});
     }
   }
   // If the message that ends a spine's rests is lost, they lapse.

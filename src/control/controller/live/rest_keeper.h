@@ -8,8 +8,8 @@
 namespace heliostat {
 
 // One leader's part in its planners' trials: it has the switches rest what the planner lists, and tells the
-// planner what the fabric drops. A rest lasts only while it is repeated, so none outlives this by more than
-// `stuck_after`. If one lapses, the planner is told, and it is begun anew.
+// planner what the fabric drops. A rest lasts only while it is repeated, at first for `stuck_after`. If one
+// lapses, the planner is told, and it is begun anew for twice as long, up to `quiet_after`.
 class RestKeeper {
  public:
   // The arguments outlive this.
@@ -29,6 +29,8 @@ class RestKeeper {
     SwitchRest message;
     Time sent_at = kLongAgo;
     Time renewed_at = kLongAgo;
+    // It doubles at each lapse, so that a leader which keeps stalling still ends its trials.
+    Duration lasts{};
     std::uint64_t unbroken_from = 0;  // The first number that is not known to have lapsed.
   };
 
