@@ -4,13 +4,23 @@
 
 **How it showed.** 20 hosts on 6,000 packets a second were not ready after 30 s. The script keeps no log of a run.
 
-**Cause.** Not traced. It is older than the latest fixes: 21 more runs at `5ebd97ad` took 12 to 28 s each, and 21 at `dec68873` beside them took 12 to 21 s. None failed.
+**At first.** It was not traced. It is older than the latest fixes: 21 more runs at `5ebd97ad` took 12 to 28 s each, and 21 at `dec68873` beside them took 12 to 21 s. None failed.
 In the slowest, two leaders stepped down within 0.6 s as no majority answered, and five more terms passed in 18 s before the next was elected. So the time may go to elections whose votes queue behind the hosts' packets. It belongs with [761](761-an-overwhelmed-emulation.md).
 
-**With fewer heartbeats.** Once links at rest shared one heartbeat, starts were timed again beside `a6789b72`, but only at a load of 150 on 32 cores, which starves both.
-The old program took 21, 26, 35 and 46 s, with its set-up, and failed once. The new one took 17, 17, 17 and 29 s, and failed twice. So that change is not shown to have fixed this, and a quiet machine must decide.
-One more start of the new program kept its log. It was ready in term 5, about 7 s after the first election. Two leaders stepped down within 0.6 s as no majority answered, and their followers had heard of them only after 0.3 to 0.7 s. A third stepped down for its slow links.
-So replicas' messages do wait for longer than a leader does.
+**Traced later.** Elections were the wrong guess. A start that failed kept its log, and the network's queue was sampled each second. It had seven leaders, but the last one held for the final 20 s, and only the hosts were never ready.
+They kept leaving gateways that were only slow, 196 times, with 30 to 100 ms of packets queued. A host is ready only while no spine has a quiet host, so one that moves can keep all 20 waiting. Two slow starts that passed had one leader throughout.
+
+| Program | Machine | Ready after, s | Not in 30 |
+|---|---|---|---|
+| `a6789b72` | Load 150, beside the next row | 21 to 46, with its set-up | 1 of 5 |
+| Links at rest share a heartbeat | The same | 17 to 29, with its set-up | 2 of 6 |
+| The same | Load 110 | 11 to 19 | 1 of 6 |
+| The same, `e80c88e9` | Quiet, six starts at once | 8.0 to 12.6 | 0 of 18 |
+| [Streams](../any-route.md), with two connections from each host to a gateway | The same | | 18 of 18 |
+| Streams, with one connection, shortly before `45e34f7b` | Load 100 | 11.3 to 26.3 | 0 of 7 |
+
+So the lighter load at rest gives a quiet machine room of more than twice. The last program has not been timed on a quiet machine, and the test now runs alone.
+Hosts still leave a gateway that is only slow, so the bug stays open.
 
 **Not tried.** It was found too late to test a change to elections.
 

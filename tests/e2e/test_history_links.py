@@ -4,7 +4,7 @@ import random
 import sys
 
 import pytest
-from history_support import ROOT, catches, judge, record, update, violations
+from history_support import RESERVATION_CHECKS, ROOT, catches, judge, record, unexercised, update, violations
 from live_support import kept_promises
 
 sys.path.insert(0, str(ROOT))
@@ -25,6 +25,7 @@ def test_bad_links_and_spares_break_no_promise(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
     assert verdicts["schedules_kept"]["cases"] and verdicts["membership_kept"]["cases"]
+    assert unexercised(verdicts, RESERVATION_CHECKS & verdicts.keys()) == set()
     assert "takes the place of replica" in recorded.with_name("nodes.log").read_text()
 
 
