@@ -1,16 +1,16 @@
-# 4262. Short stalls of the leader keep a drain waiting, and nothing says why (open)
+# 4262. A leader that kept stalling never finished a trial
 
-**Found by** a model that tested the fix of [3164](3164-rests-outlast-the-majority.md).
+**Found by** a model that tested the core.
 
-**How it shows.** At 16 ToRs, a spine with four circuits of 90 Gb/s is drained, and their traffic fits elsewhere. The leader is stopped for 25 ms in every 200, much as a container's quota would stop it.
-The drain had not ended after 20 s. Before that fix it took 0.5 s under the same stalls. Each was run once.
+**How it showed.** The leader was stopped for 25 ms in every 200, as a container's quota would. A harmless drain was not done in 20 s. Before the fix of bug 3164 it took 0.5 s.
 
-`status` calls the cluster healthy, and says that "the fabric is first being tried without the circuit". The leader logs nothing, and no message names `stuck_after_ms`.
+**Cause.** That fix let a rest lapse after 20 ms, and made a broken trial begin again. No 250 ms passed without a break.
 
-**Cause.** Each stall lets the rests lapse, and the trials begin again, with no limit. The fix chose that, and the page on planning says so. But an operator cannot tell that this is what happens.
+**Fix.** The leader says how long a rest lasts, and doubles that for a spine at each lapse, up to `quiet_after_ms`. So it outgrows any stall that the cluster does not take for a failure, in at most four lapses with the defaults.
+The switch holds the span between its own two settings. `spec/prepare.pml` lets a rest lapse at any moment, and so needed no change.
 
-**Why it stays.** No fix was built. The reason for the wait should name the lapses. To end the drain as well, a leader could ask for longer rests after a few lapses, but promise 4 would then have to allow for those.
+**Not chosen.** A trial that only pauses across a break ends too, but each break empties the queues, so a removal that fills a buffer slowly would pass.
 
-**Cost.** Nothing is dropped. Raising `stuck_after_ms` or giving `--force` should end the wait. A machine that is merely busy does not show it: on 32 cores at a load of over 80, 18 drains took 0.37 to 0.48 s. Before the fix, at a load of 155, 12 took 0.39 to 0.52 s.
+**Cost.** If a leader that has already stalled in this trial then freezes, its circuits idle for the longer span.
 
-**Test.** None yet.
+**Test.** `Trying.ATrialThatWasBrokenBeginsAgainWithLongerRests`. Its earlier form showed the circuits still lit after the same ten breaks.
