@@ -123,6 +123,7 @@ class Relay:
         self.connections = 0
         self.cut = 0
         self.swallowed = b""
+        self.sent = None  # If a dict, it gets what the client has sent on each connection.
         self.set_takes_s = 0  # If it makes a circuit. Pings pass meanwhile.
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -149,6 +150,8 @@ class Relay:
                     end = client
                 if not (data := end.recv(1 << 16)):
                     return
+                if end is client and self.sent is not None:
+                    self.sent[number] = self.sent.get(number, b"") + data
                 if number <= self.cut:
                     self.swallowed += data
                 elif end is client and self.set_takes_s and b"a_side" in data:

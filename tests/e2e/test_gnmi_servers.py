@@ -258,6 +258,31 @@ def test_a_server_may_compress_its_answers_or_take_one_call_on_each_connection(r
         assert server.links == {"1": 102, "3": 104}
 
 
+def test_a_call_that_has_ended_is_not_reset(rig, tmp_path):
+    """Bug 4281. Servers hang up on a client that resets many streams."""
+    headers, reset = 1, 3  # Types of frame.
+
+    def streams_with(kind):
+        found = set()
+        for number, sent in list(relay.sent.items()):
+            frames = sent[24:]  # After the preface.
+            while len(frames) >= 9:
+                if frames[3] == kind:
+                    found.add((number, frames[5:9]))
+                frames = frames[9 + int.from_bytes(frames[:3], "big"):]
+        return found
+
+    with Server(tmp_path) as server, closing(Relay(server)) as relay:
+        relay.sent = {}
+        attach(rig, relay, MODEL)
+        light(rig)
+        earlier = streams_with(headers)
+        for tor in range(4, 12, 2):
+            rig.heliostat("schedule", "pin", SPINE, tor, tor + 1)
+        calls = streams_with(headers) - earlier
+        assert len(calls) >= 4 and not calls & streams_with(reset)
+
+
 def test_a_long_refusal_fails_only_its_own_circuit(rig, tmp_path, capfd):
     """Bug 4011."""
     def refuse_one(call, request, context):

@@ -246,7 +246,7 @@ void GrpcConnection::take_data(StreamId id, std::string_view bytes) {
       events_.push_back({Event::Kind::kMessage, id, std::move(message), std::move(stream->method)});
   });
   if (read) return;
-  if (!is_server_) return end_call(id, std::move(read));
+  if (!is_server_) return end_call(id, std::move(read), /*server_has_ended=*/false);
   // Clients know by these words that it was the request which was too large, and so has done nothing.
   if (read.error().code == GnmiError::Code::kResourceExhausted)
     read.error().message = fmt::format("Received message larger than max ({} bytes)", kMostRequestBytes);
@@ -276,14 +276,15 @@ void GrpcConnection::take_frame(const nghttp2_frame& frame) {
   if (is_server_) return stream->asked ? void() : finish(head.stream_id, broken("the call has no request"));
   GnmiResult<> status = stream->answer.status();
   if (status && stream->reader.within_message()) status = broken("its answer ends within a message");
-  end_call(head.stream_id, std::move(status));
+  end_call(head.stream_id, std::move(status), /*server_has_ended=*/true);
 }
 
-void GrpcConnection::end_call(StreamId id, GnmiResult<> status) {
+// Servers hang up on a client that resets many streams, so only one that would stay open is reset. The
+// library cannot be asked whether the server has ended: it notes that only after the frame's callback.
+void GrpcConnection::end_call(StreamId id, GnmiResult<> status, bool server_has_ended) {
   streams_.erase(id);
   events_.push_back({.kind = Event::Kind::kEnd, .stream = id, .status = std::move(status)});
-  if (nghttp2_session_get_stream_local_close(session_.get(), id) == 0 ||
-      nghttp2_session_get_stream_remote_close(session_.get(), id) == 0)
+  if (!server_has_ended || nghttp2_session_get_stream_local_close(session_.get(), id) == 0)
     nghttp2_submit_rst_stream(session_.get(), 0, id, NGHTTP2_CANCEL);
 }
 

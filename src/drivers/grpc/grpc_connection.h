@@ -82,7 +82,7 @@ class GrpcConnection {
   void take_frame(const nghttp2_frame& frame);
   void take_data(StreamId id, std::string_view bytes);
   void take_close(StreamId id, std::uint32_t code);
-  void end_call(StreamId id, GnmiResult<> status);
+  void end_call(StreamId id, GnmiResult<> status, bool server_has_ended);
   void send_answer(StreamId id, Stream& stream);
   ssize_t give_data(StreamId id, std::span<std::uint8_t> room, std::uint32_t& flags);
   void serve_socket();
