@@ -6,13 +6,17 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
-#include "drivers/host_names.h"
+#include "drivers/grpc/server_name.h"
 #include "runtime/system/tcp.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::array<unsigned char, 3> kHttp2Protocol{2, 'h', '2'};
+// For TLS 1.2, where HTTP/2 forbids ciphers without forward secrecy or authenticated encryption.
+constexpr const char* kTls12Ciphers =
+    "ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-ECDSA-AES256-GCM-SHA384:"
+    "ECDHE-RSA-AES128-GCM-SHA256:ECDHE-RSA-AES256-GCM-SHA384";
 
 Owned<BIO, BIO_free> pem_source(const std::string& pem) {
   return Owned<BIO, BIO_free>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
@@ -41,12 +45,37 @@ bool show_identity(SSL_CTX* context, const GnmiEndpoint& endpoint) {
          SSL_CTX_use_PrivateKey(context, key.get()) == 1 && SSL_CTX_check_private_key(context) == 1;
 }
 
-bool expect_name(SSL_CTX* context, const GnmiEndpoint& endpoint) {
-  const std::string name =
-      endpoint.server_name.empty() ? split_address(endpoint.address).host : endpoint.server_name;
-  X509_VERIFY_PARAM* checks = SSL_CTX_get0_param(context);
-  return X509_VERIFY_PARAM_set1_ip_asc(checks, name.c_str()) == 1 ||
-         X509_VERIFY_PARAM_set1_host(checks, name.data(), name.size()) == 1;
+// Where a client's context keeps the ServerName that it expects, which is freed with it.
+int server_name_slot() {
+  static const int slot = SSL_CTX_get_ex_new_index(
+      0, nullptr, nullptr, nullptr,
+      [](void* /*context*/, void* name, CRYPTO_EX_DATA* /*all*/, int /*slot*/, long /*number*/,
+         void* /*data*/) { const std::unique_ptr<ServerName> owned(static_cast<ServerName*>(name)); });
+  return slot;
+}
+
+void expect_name(SSL_CTX* context, const GnmiEndpoint& endpoint) {
+  auto name =
+      std::make_unique<ServerName>(endpoint.server_name.empty() ? endpoint.address : endpoint.server_name);
+  HELIO_CHECK(SSL_CTX_set_ex_data(context, server_name_slot(), name.release()) == 1);
+}
+
+const ServerName& expected_name(const SSL* tls) {
+  return *static_cast<const ServerName*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(tls), server_name_slot()));
+}
+
+// What is left to check after a handshake, in which OpenSSL has checked the peer's chain.
+Result<> check_handshake(const SSL* tls) {
+  const unsigned char* protocol = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(tls, &protocol, &size);
+  if (size == 0) return failed("TLS: it has not agreed to HTTP/2 (h2) by ALPN");
+  if (SSL_is_server(tls) == 1) return {};
+  const X509* certificate = SSL_get0_peer_certificate(tls);
+  if (certificate == nullptr) return failed("TLS: it has shown no certificate");
+  if (const Result<> named = expected_name(tls).check(*certificate); !named)
+    return failed("TLS: its certificate is refused: {}", named.error().message);
+  return {};
 }
 
 int choose_http2(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
@@ -66,8 +95,9 @@ Result<GrpcTls> make_grpc_tls(const GnmiEndpoint& endpoint, GrpcSide side) {
   SSL_CTX* context = made.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) != 1 ||
       SSL_CTX_set_alpn_protos(context, kHttp2Protocol.data(), kHttp2Protocol.size()) != 0 ||
-      (side == GrpcSide::kClient && !expect_name(context, endpoint)))
+      SSL_CTX_set_cipher_list(context, kTls12Ciphers) != 1)
     return failed("cannot set up TLS: {}", take_openssl_error());
+  if (side == GrpcSide::kClient) expect_name(context, endpoint);
   SSL_CTX_set_alpn_select_cb(context, choose_http2, nullptr);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);  // HTTP/2 forbids the first.
   SSL_CTX_set_num_tickets(context, 0);
@@ -80,6 +110,8 @@ Result<GrpcTls> make_grpc_tls(const GnmiEndpoint& endpoint, GrpcSide side) {
   };
   if (!use_certificates(endpoint.authority, trust))
     return bad_input("cannot use the authority's certificate: {}", take_openssl_error());
+  // The authority need not be a root.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   return made;
 }
@@ -98,8 +130,8 @@ GrpcSocket::GrpcSocket(EventLoop& loop, Descriptor socket, GrpcSide side, SSL_CT
     SSL_set_accept_state(tls_.get());
     return;
   }
-  if (const char* name = X509_VERIFY_PARAM_get0_host(SSL_get0_param(tls_.get()), 0))
-    SSL_set_tlsext_host_name(tls_.get(), name);
+  if (const ServerName& name = expected_name(tls_.get()); !name.is_numeric())
+    SSL_set_tlsext_host_name(tls_.get(), name.host().c_str());
   SSL_connect(tls_.get());  // This only writes the greeting. Reading takes the handshake on.
 }
 
@@ -120,9 +152,11 @@ Result<> GrpcSocket::decrypt(std::string_view sealed, std::span<char> buffer,
   BIO_write(SSL_get_rbio(tls), sealed.data(), static_cast<int>(sealed.size()));
   ERR_clear_error();
   while (BIO_ctrl_pending(SSL_get_rbio(tls)) > 0) {
-    const int size = SSL_read(tls, buffer.data(), static_cast<int>(buffer.size()));
+    const int size =
+        trusted_ ? SSL_read(tls, buffer.data(), static_cast<int>(buffer.size())) : SSL_do_handshake(tls);
     if (size > 0) {
-      HELIO_TRY(take({buffer.data(), static_cast<std::size_t>(size)}));
+      HELIO_TRY(trusted_ ? take({buffer.data(), static_cast<std::size_t>(size)}) : check_handshake(tls));
+      trusted_ = true;
       continue;
     }
     const int error = SSL_get_error(tls, size);
@@ -138,7 +172,7 @@ Result<> GrpcSocket::decrypt(std::string_view sealed, std::span<char> buffer,
 
 void GrpcSocket::write() {
   if (SSL* tls = tls_.get()) {
-    if (!plain_.empty() && SSL_is_init_finished(tls) == 1) {
+    if (!plain_.empty() && trusted_ && SSL_is_init_finished(tls) == 1) {
       if (SSL_write(tls, plain_.data(), static_cast<int>(plain_.size())) <= 0) {
         ERR_clear_error();
         shutdown(socket_, SHUT_RDWR);

@@ -35,7 +35,8 @@ class GrpcSocket {
   int socket_;
   EventLoop::Watch watch_;
   Owned<SSL, SSL_free> tls_;
-  std::string plain_;  // Waits to be encrypted.
+  bool trusted_ = false;  // The handshake has passed every check. Until then, nothing is read or sent.
+  std::string plain_;     // Waits to be encrypted.
   std::string wire_;
 };
 
