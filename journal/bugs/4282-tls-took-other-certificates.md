@@ -15,11 +15,12 @@
 | A common name beside IP or URI entries, or a second common name | Refused | Accepted |
 | No agreement on HTTP/2 by ALPN | Refused | Accepted |
 | TLS 1.2 with a CBC cipher | Refused | Accepted |
+| No key exchange on P-256, or a P-384 certificate in TLS 1.2 | Refused | Accepted |
 
 **Options.** OpenSSL's flags mend the intermediate and the partial wildcard. The address as a DNS entry, the underscore, the certificate's final dot and the common names would each need code beside OpenSSL's check, or cost a device at the upgrade.
 One matcher of names is shorter than those exceptions, and can list the certificate's names in its error.
 
-**Fix.** OpenSSL checks the chain, which may end at any certificate in `ca`. `ServerName` checks the name after the handshake, and nothing is read or sent until it has passed. Both ends require ALPN and, in TLS 1.2, ECDHE with AES-GCM.
+**Fix.** OpenSSL checks the chain, which may end at any certificate in `ca`. `ServerName` checks the name after the handshake, and nothing is read or sent until it has passed. Both ends require ALPN, P-256 and, in TLS 1.2, ECDHE with AES-GCM.
 
 **Left different on purpose.** An email or URI entry no longer counts as a host's name, and NPN no longer stands in for ALPN. Each gets an error that says what is missing.
 

@@ -118,18 +118,21 @@ def test_the_emulated_device_takes_an_intermediate_as_the_authority_of_agents(ri
         device.kill()
 
 
-@pytest.mark.parametrize("cipher, protocol, name, speaks", [
-    ("ECDHE-ECDSA-AES128-GCM-SHA256", "h2", "ocs-1", True),
-    ("ECDHE-ECDSA-AES128-GCM-SHA256", "h2", "ocs-2", False),
-    ("ECDHE-ECDSA-AES128-GCM-SHA256", "http/1.1", "ocs-1", False),
-    ("ECDHE-ECDSA-AES128-SHA", "h2", "ocs-1", False),
-], ids=["good", "other_name", "no_http2", "weak_cipher"])
-def test_the_agent_sends_nothing_after_a_handshake_that_falls_short(rig, tmp_path, cipher, protocol, name, speaks):
+@pytest.mark.parametrize("cipher, curve, protocol, name, speaks", [
+    ("ECDHE-ECDSA-AES128-GCM-SHA256", "prime256v1", "h2", "ocs-1", True),
+    ("ECDHE-ECDSA-AES128-GCM-SHA256", "prime256v1", "h2", "ocs-2", False),
+    ("ECDHE-ECDSA-AES128-GCM-SHA256", "prime256v1", "http/1.1", "ocs-1", False),
+    ("ECDHE-ECDSA-AES128-SHA", "prime256v1", "h2", "ocs-1", False),
+    ("ECDHE-ECDSA-AES128-GCM-SHA256", "secp384r1", "h2", "ocs-1", False),
+], ids=["good", "other_name", "no_http2", "weak_cipher", "other_curve"])
+def test_the_agent_sends_nothing_after_a_handshake_that_falls_short(
+        rig, tmp_path, cipher, curve, protocol, name, speaks):
     make_certificates(tmp_path, "device", known_as=f"DNS:{name}")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(tmp_path / "device.pem", tmp_path / "device.key")
     context.maximum_version = ssl.TLSVersion.TLSv1_2
     context.set_ciphers(cipher)
+    context.set_ecdh_curve(curve)
     context.set_alpn_protocols([protocol])
     asked_for, heard = [], b""
     context.sni_callback = lambda connection, wanted, context: asked_for.append(wanted)

@@ -17,6 +17,7 @@ constexpr std::array<unsigned char, 3> kHttp2Protocol{2, 'h', '2'};
 constexpr const char* kTls12Ciphers =
     "ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-ECDSA-AES256-GCM-SHA384:"
     "ECDHE-RSA-AES128-GCM-SHA256:ECDHE-RSA-AES256-GCM-SHA384";
+constexpr const char* kKeyExchangeCurve = "P-256";  // The one that HTTP/2 requires of every peer.
 
 Owned<BIO, BIO_free> pem_source(const std::string& pem) {
   return Owned<BIO, BIO_free>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
@@ -95,7 +96,8 @@ Result<GrpcTls> make_grpc_tls(const GnmiEndpoint& endpoint, GrpcSide side) {
   SSL_CTX* context = made.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) != 1 ||
       SSL_CTX_set_alpn_protos(context, kHttp2Protocol.data(), kHttp2Protocol.size()) != 0 ||
-      SSL_CTX_set_cipher_list(context, kTls12Ciphers) != 1)
+      SSL_CTX_set_cipher_list(context, kTls12Ciphers) != 1 ||
+      SSL_CTX_set1_groups_list(context, kKeyExchangeCurve) != 1)
     return failed("cannot set up TLS: {}", take_openssl_error());
   if (side == GrpcSide::kClient) expect_name(context, endpoint);
   SSL_CTX_set_alpn_select_cb(context, choose_http2, nullptr);
