@@ -249,6 +249,8 @@ def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_pat
     ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1B" }]', "ToR 1 is not listed"),
     ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1B" }, { tor = 1, a = "1B", b = "1B" }]',
      "port 1B is listed twice"),
+    ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1B" }, { tor = 1, a = "2A", b = "1B" }]',
+     "port 1B is listed twice"),
     ('spine = 6\naddress = "127.0.0.1:1"\nmodel.status_path = "/status"', "must contain {port}"),
     ('spine = 6\naddress = "127.0.0.1:1"\nserver_name = "ocs"', "goes with ca"),
     ('spine = 6\naddress = "127.0.0.1:1"\nusername = "admin"\npassword_file = "p"', "needed to send credentials"),
