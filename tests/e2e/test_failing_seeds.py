@@ -22,3 +22,8 @@ def test_a_job_keeps_its_circuits(binary):
 def test_a_cluster_settles_within_a_second_of_its_last_fault(binary, seed):
     """Bug 3218."""
     run_seed(binary, seed)
+
+
+def test_forced_changes_of_one_schedule_leave_each_other_their_fibres(binary):
+    """Bug 4182."""
+    run_seed(binary, 3951)

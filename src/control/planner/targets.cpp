@@ -225,7 +225,11 @@ std::optional<Move> Targets::evictions_for(const Move& made) const {
   const CrossConnect circuit = made.front();
   const Swap* swap = swap_of(circuit);
   const std::function price = [&](CrossConnect old) {
-    if (staging_.forced(old) && !is_pin(old)) return kEmpty;
+    // A change that was forced in still counts as forced, but must not yield to another of its schedule.
+    const bool is_sibling =
+        !is_pin(circuit) &&
+        std::ranges::any_of(ports.halves(old), [&](CrossConnect half) { return is_scheduled(half); });
+    if (staging_.forced(old) && !is_pin(old) && !is_sibling) return kEmpty;
     if (swap != nullptr && std::ranges::binary_search(swap->old, old)) return kEmpty;
     for (const auto [spine, src, dst] : ports.halves(old)) {
       const auto found = pending_.find(Port{sender(src), spine});
