@@ -16,6 +16,8 @@ ALONE = sys.maxsize
 YIELDING = "nice -n 5"
 # g++ then collects its garbage only beyond 1 GiB, which saves a seventh of its time. See journal/ci-queue.md.
 ROOMY_COMPILER = 'CXXFLAGS="$CXXFLAGS --param=ggc-min-heapsize=1048576"'
+# Files in each unit of a sanitized build. As one unit, tests/sim takes nine minutes, for which all else must wait.
+SANITIZED_BATCH = 20
 PYTEST = "/usr/bin/python3 -m pytest -q"
 NO_TEST_WAS_CHOSEN = 5
 NO_NAMESPACES = 77
@@ -65,7 +67,8 @@ def sanitized(name: str, sanitizers: str, folders: dict[str, str]) -> Iterator[J
     targets = " ".join(f"tests/{folder}/all" for folder in folders)
     build = Job(f"build {name}",
                 f"{ROOMY_COMPILER} cmake -S . -B {tree} -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON "
-                f"-DHELIOSTAT_TESTS=ON -DHELIOSTAT_SANITIZE={sanitizers} && "
+                f"-DCMAKE_UNITY_BUILD_BATCH_SIZE={SANITIZED_BATCH} -DHELIOSTAT_TESTS=ON "
+                f"-DHELIOSTAT_SANITIZE={sanitizers} && "
                 f'{YIELDING} ninja -C {tree} -j "$JOBS" -k 0 heliostat {targets}',
                 HALF, makes=Path(tree, "heliostat"))
     for folder, options in folders.items():
