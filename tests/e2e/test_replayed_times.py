@@ -9,10 +9,12 @@ class TimesDiffer(Exception):
     pass
 
 
-@pytest.mark.parametrize("message_us, seeds", [(0, 10), pytest.param(6, 30, marks=pytest.mark.xfail(
-    strict=True, raises=TimesDiffer, reason="bug 3109: a stage waits behind the leader's other messages"))])
-@pytest.mark.parametrize("setting, engine", [("planner.fill_from_percent = 0", "full"),
-                                             ("demand_aware.duplex = true", "fast")])
+@pytest.mark.parametrize("setting, engine, message_us, seeds", [
+    ("planner.fill_from_percent = 0", "full", 0, 10),
+    ("planner.fill_from_percent = 0", "full", 6, 30),
+    ("demand_aware.duplex = true", "fast", 0, 10),
+    pytest.param("demand_aware.duplex = true", "fast", 6, 30, marks=pytest.mark.xfail(
+        strict=True, raises=TimesDiffer, reason="bug 3109: a stage waits behind the leader's other messages"))])
 def test_a_recorded_schedule_replays_to_the_same_times(heliostat, tmp_path, setting, engine, message_us, seeds):
     def circuits(out, *more):
         heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--engine", engine, "--out", out, *more)
