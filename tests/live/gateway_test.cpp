@@ -245,7 +245,7 @@ TEST(GatewayChoice, ANewHostTriesAFewOthersAsSoonAsItsHomeRefusesIt) {
 
 class GatewayTest : public NetworkTest {
  protected:
-  GatewayTest() : NetworkTest(2) {}
+  explicit GatewayTest(Duration lease = 60s) : NetworkTest(2, lease) {}
 
   // Sends until the traffic passes through `relay`, and then expects an answer to find its way back.
   void expect_exchange_through(const Endpoint& relay) {
@@ -413,6 +413,43 @@ TEST_F(GatewayTest, FramesThatWereHeldUpInTheOldGatewayDoNotDrawTheSwitchBack) {
   spine_.transport->send(kHost, numbered<Downlink>(5));
   EXPECT_TRUE(eventually([&] { return !host_.heard.empty(); }));
   EXPECT_THAT(spine_.heard, testing::IsEmpty()) << "those frames were copies";
+}
+
+// Bug 4301. Two hosts talk to two switches by one gateway, which then dies with one of them.
+class DeathWithAGateway : public GatewayTest {
+ protected:
+  static constexpr NodeId kSecondHost{Role::kTor, 2};
+  static constexpr NodeId kSecondSwitch{Role::kSwitch, 1};
+
+  DeathWithAGateway() : GatewayTest(2s) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(eventually([&] {
+      second_host_.transport->send(kSwitch, numbered<Uplink>(0));
+      for (const NodeId spine : {kSwitch, kSecondSwitch}) host_.transport->send(spine, numbered<Uplink>(0));
+      for (Endpoint* spine : {&spine_, &second_spine_}) spine->transport->send(kHost, numbered<Downlink>(0));
+      return host_.transport->detours().empty() && !spine_.numbers_from<Uplink>(kSecondHost).empty() &&
+             !host_.numbers_from<Downlink>(kSwitch).empty() &&
+             !host_.numbers_from<Downlink>(kSecondSwitch).empty();
+    }));
+  }
+
+  Endpoint& second_spine_ = start(kSecondSwitch);
+  Endpoint& second_host_ = start(kSecondHost);
+};
+
+TEST_F(DeathWithAGateway, ASwitchIsToldOfTheHostThatComesByNoOther) {
+  kill(home_);
+  kill(host_);
+  ASSERT_TRUE(eventually([&] { return !spine_.lost.empty(); }));
+  EXPECT_THAT(spine_.lost, ElementsAre(kHost));
+}
+
+TEST_F(DeathWithAGateway, AHostIsToldOfTheSwitchThatAnswersByNoOther) {
+  kill(home_);
+  kill(spine_);
+  ASSERT_TRUE(eventually([&] { return !host_.lost.empty(); }));
+  EXPECT_THAT(host_.lost, ElementsAre(kSwitch));
 }
 
 constexpr NodeId kSteeredSwitch{Role::kSwitch, 4};

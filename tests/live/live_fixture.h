@@ -93,9 +93,10 @@ struct Endpoint {
 
 class NetworkTest : public FolderTest {
  protected:
-  explicit NetworkTest(std::uint32_t gateways = 0) {
+  // With the usual lease, no message is given up, however slowly a test runs.
+  explicit NetworkTest(std::uint32_t gateways = 0, Duration lease = 60s) {
     Fabric fabric = small_fabric();
-    if (gateways > 0) fabric.control.lease = 60s;  // However slowly a test runs, no message is given up.
+    if (gateways > 0) fabric.control.lease = lease;
     placed_ = must(place_locally(fabric, {fabric.tors, 4, 1}));
     for (std::uint32_t index = 0; index < gateways; ++index) {
       const std::uint16_t port = placed_.ports.emplace_back(must(reserve_port())).port;

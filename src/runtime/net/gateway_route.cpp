@@ -1,5 +1,6 @@
 #include "runtime/net/gateway_route.h"
 
+#include <algorithm>
 #include <random>
 
 #include "runtime/system/clock.h"
@@ -17,7 +18,11 @@ std::uint64_t random_first_number() {
 // After a lease of silence, the session and the emulated link have closed, and nothing older is of use.
 GatewayRoute::GatewayRoute(const Routing::Ports& ports, const ControlSettings& control, NodeId far_end,
                            std::optional<NodeId> gateway)
-    : ports_(&ports), far_end_(far_end), gateway_(gateway), stream_(random_first_number(), control.lease) {}
+    : ports_(&ports),
+      far_end_(far_end),
+      gateway_(gateway),
+      stream_(random_first_number(), control.lease),
+      checks_per_lease_(control.lease / control.heartbeat()) {}
 
 void GatewayRoute::send(const Message& message) {
   if (std::holds_alternative<LinkBeat>(message)) {
@@ -38,8 +43,26 @@ void GatewayRoute::move_to(NodeId gateway) {
 }
 
 void GatewayRoute::lose_far_end() {
+  heard_ = false;
+  checks_in_doubt_.reset();
   stream_.give_up();
   ports_->disconnected(far_end_);
+}
+
+void GatewayRoute::doubt_far_end() {
+  if (heard_ && !checks_in_doubt_) checks_in_doubt_ = 0;
+}
+
+void GatewayRoute::hear_far_end(NodeId gateway) {
+  heard_ = true;
+  if (gateway == gateway_) checks_in_doubt_.reset();
+}
+
+void GatewayRoute::check() {
+  if (!checks_in_doubt_) return;
+  // With no gateway at all, the living are as silent as the dead.
+  if (std::ranges::count(ports_->mesh.connected_processes(), Role::kGateway, &NodeId::role) == 0) return;
+  if (++*checks_in_doubt_ > checks_per_lease_) lose_far_end();
 }
 
 void GatewayRoute::take(NodeId gateway, const Frame& frame, bool follows) {
@@ -54,6 +77,7 @@ void GatewayRoute::take(NodeId gateway, const Frame& frame, bool follows) {
   } else {
     flush(clock_now());
   }
+  hear_far_end(gateway);
   if (arrival.is_next) ports_->deliver(far_end_, message);
 }
 

@@ -46,13 +46,18 @@ class HostRouting : public Routing {
       way.route.take(from, frame, false);
     } else if (from == way.route.gateway()) {
       way.route.lose_far_end();
+    } else {
+      way.route.doubt_far_end();
     }
     return true;
   }
 
   void lost(NodeId peer) override {
     if (peer.role != Role::kGateway) return;
-    for (auto& [spine, way] : ways_) way.choice.lost(peer);
+    for (auto& [spine, way] : ways_) {
+      way.choice.lost(peer);
+      if (way.route.gateway() == peer) way.route.doubt_far_end();
+    }
     news_ = true;
   }
 
@@ -72,6 +77,7 @@ class HostRouting : public Routing {
     std::set<NodeId> candidates;
     for (auto& [spine, way] : ways_) {
       if (check_due) way.choice.check();
+      if (check_due) way.route.check();
       if (way.choice.current() != way.route.gateway()) {
         way.route.move_to(way.choice.current());
         ++moves[way.choice.current()];
@@ -105,6 +111,7 @@ class HostRouting : public Routing {
       const auto way = ways_.find({Role::kSwitch, index});
       if (way == ways_.end()) return false;
       if (from == way->second.choice.current()) way->second.choice.heard(from);
+      way->second.route.hear_far_end(from);
       ports_.deliver_beat(way->first);
       return true;
     });

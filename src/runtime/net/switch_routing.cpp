@@ -8,7 +8,8 @@ namespace {
 // A switch answers each host the way that the host last chose.
 class SwitchRouting : public Routing {
  public:
-  SwitchRouting(const Site& site, Ports ports) : site_(site), ports_(std::move(ports)) {}
+  SwitchRouting(const Site& site, Ports ports)
+      : site_(site), ports_(std::move(ports)), checks_(site.fabric.control.heartbeat()) {}
 
   bool relay(NodeId to, const Message& message) override {
     const auto found = routes_.find(to);
@@ -30,12 +31,22 @@ class SwitchRouting : public Routing {
     return true;
   }
 
-  // Its hosts will come by another, so the node is not told.
+  // Those of its hosts that live will come by another, so the node is not told yet.
   void lost(NodeId peer) override {
     if (peer.role != Role::kGateway) return;
     for (auto& [host, route] : routes_) {
-      if (route.gateway() == peer) route.lose_gateway();
+      if (route.gateway() != peer) continue;
+      route.lose_gateway();
+      // A host that has two ends is judged by the one that carries its bytes.
+      if (is_emulator(host) || !routes_.contains(emulator_of(host))) route.doubt_far_end();
     }
+  }
+
+  Time tick(Time now) override {
+    if (checks_.due(now)) {
+      for (auto& [host, route] : routes_) route.check();
+    }
+    return checks_.next();
   }
 
  private:
@@ -49,7 +60,9 @@ class SwitchRouting : public Routing {
     return BeatBundles::read(frame, [&](std::uint16_t index) {
       const NodeId host{Role::kTor, index};
       if (!is_host(host)) return false;
-      if (GatewayRoute& route = route_to(host); !route.gateway()) route.move_to(gateway);
+      GatewayRoute& route = route_to(host);
+      if (!route.gateway()) route.move_to(gateway);
+      route.hear_far_end(gateway);
       ports_.deliver_beat(host);
       return true;
     });
@@ -65,6 +78,7 @@ class SwitchRouting : public Routing {
 
   const Site& site_;
   Ports ports_;
+  Period checks_;
   boost::unordered_flat_map<NodeId, GatewayRoute> routes_;  // To the hosts that have come by a gateway.
 };
 
