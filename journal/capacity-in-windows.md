@@ -60,3 +60,16 @@ The two came within 15% on paper, so the simple one stayed.
 
 The lightest trial that failed gives them, from its own series and its ToRs' totals: the shortest time with nine tenths of its drops, and the ToRs that dropped nine tenths, up to five. If that trial was stopped early, it is played once more to its end.
 With windows they are of the window that dropped most, and the ToRs' totals include its warm-up.
+
+## A whole day
+
+`capacity --policy adaptive` at `f1dc94f4`, on an otherwise idle virtual machine with 32 AMD EPYC cores. The trace is a day at 256 ToRs, with 3.09 million rows, of seed 1, on the packet fabric.
+
+| Run | Seconds | Core-seconds | MiB | Answer |
+|---|---|---|---|---|
+| While the hypervisor withheld some time | 177 | 4,877 | 1,153 | 2.32 |
+| Quiet | 152 | 4,295 | 1,150 | 2.32 |
+
+A third run was stopped after 10 s, when the time set aside for these ran out. Both searches made 11 trials of 144 windows, and named ToR 87, as a receiver, from 2:10:24 to 2:18:25.
+
+The aim of 120 s is missed. The search keeps 28 of the 32 cores busy, and would take 134 s on all of them, so it needs less work and not only a better spread.

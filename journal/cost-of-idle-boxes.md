@@ -52,5 +52,28 @@ Processor time of one period, in µs, with 40 boxes on and 16 spines. It is the 
 
 So with 4,056 off, a period's work took two periods. The worst period now, in which all of them are judged at once, takes 1.3 ms.
 
-The live figures have not been measured again, for want of a quiet machine: neither the leader's p99 nor the idle collector's packets. By count, that collector now takes 3,100 reports a second and sends as many answers, with 600 updates.
+By count, an idle collector now takes 3,100 reports a second and sends as many answers, with 600 updates.
 That is 15% of its budget, before bare acknowledgements.
+
+## Live
+
+Three runs of `f1dc94f4`, on an otherwise idle virtual machine with 32 AMD EPYC cores. The hypervisor withheld some time in the first. The figures from before, at the top, were not taken again beside them.
+
+Forty boxes ran as real ToRs, each with three drifting hot pairs, for 400 needs a second over 4 s. Every need was met.
+
+| Boxes off | p50, ms | p99, ms | The leader's cores | Its MiB | Its kB a second in | `status`, s |
+|---|---|---|---|---|---|---|
+| None | 15.6, 15.5, 15.4 | 19.2, 19.0, 19.1 | 0.82, 0.80, 0.76 | 38 | 1,160 | 0.3, 0.4, 0.3 |
+| 4,056 | 15.5, 15.3, 15.6 | 19.3, 18.7, 18.9 | 0.89, 0.84, 0.86 | 108 | 10,000 | 4.5, 4.4, 4.5 |
+
+So boxes that are off no longer delay a need. The leader still receives nine times the bytes, and `status` is far from its aim of 1 s.
+
+In a layout for 4,096 boxes and 90 gateways, only one collector's hosts and their gateways ran, with no traffic, for 3 s.
+
+| | Packets a second in | Out | Cores |
+|---|---|---|---|
+| That collector | 6,655, 6,661, 6,634 | 3,924, 3,912, 3,890 | 0.24, 0.22, 0.22 |
+| The leader | 2,619, 2,589, 2,621 | 1,716, 1,698, 1,716 | 0.21, 0.17, 0.19 |
+| A follower | 692, 687, 691 | 922, 912, 932 | 0.11, 0.09, 0.10 |
+
+The collector sends 16% of its 25,000 packets, as counted above. But it receives 27%, twice its reports, so 42% pass in all, and the aim of 20% is met only for what it sends. The rest is probably bare acknowledgements.

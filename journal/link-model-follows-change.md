@@ -59,3 +59,12 @@ At twice that load it is 80%, and the default fabric costs 25 core-milliseconds 
 `paths/next-buying-rotor-loads.patch` takes a third off the first.
 
 Static spines with no rotors are still solved whole at each change. So is a packet network of up to 128 ToRs, which `paths/next-buying-small-packet-fabrics.patch` makes 15 times cheaper.
+
+## On a quiet machine
+
+Three runs of `rehearse --engine fast` at `f1dc94f4`, on an otherwise idle virtual machine with 32 AMD EPYC cores. The trace is an hour at 4,096 ToRs, with 2.08 million rows, of seed 1: no fresh seed was timed. The hypervisor withheld some time in the first run.
+
+| Fabric | Seconds | Aim | Core-seconds, with the kernel's | Most MiB |
+|---|---|---|---|---|
+| Default | 17.7, 14.5, 14.8 | 25 | 56, 47, 48 | 386 |
+| Packet | 54.0, 38.8, 38.7 | 60 | 95, 74, 74 | 407 |
