@@ -19,7 +19,7 @@ Duration with_bare_acks(Duration gap) { return gap + std::max(gap - kAckDelay, D
 // How many connections of a process may be busy at once. Those to static and rotor spines write about once a
 // frame period, and count for a quarter.
 std::size_t busy_connections(const PacketBudget& budget, const Fabric& fabric, Role role) {
-  const auto [per_second, hosts, collectors, gateways] = budget;
+  const auto [per_second, hosts, collectors, gateways, gateways_carry_frames] = budget;
   const std::size_t spines = fabric.demand_aware.spines + (fabric.statics.spines + fabric.rotors.spines) / 4;
   switch (role) {
     case Role::kController:
@@ -31,7 +31,8 @@ std::size_t busy_connections(const PacketBudget& budget, const Fabric& fabric, R
     case Role::kTor:
       return (gateways > 0 ? 1 : spines) + 1;
     case Role::kGateway:
-      return hosts / std::max<std::size_t>(gateways, 1) + spines;
+      return hosts / std::max<std::size_t>(gateways, 1) +
+             (gateways_carry_frames ? spines : fabric.demand_aware.spines);
     case Role::kClient:
       break;
   }

@@ -12,6 +12,7 @@ struct PacketBudget {
   std::size_t hosts = 1;
   std::size_t collectors = 1;
   std::size_t gateways = 0;
+  bool gateways_carry_frames = true;  // If not, they have no connection to a static or rotor spine.
 };
 
 constexpr bool steers(Role role) { return role == Role::kController || role == Role::kCollector; }

@@ -76,8 +76,10 @@ Duration write_gap(const Roster& roster, const Fabric& fabric, Role role) {
 Pace pace_between(const Cluster& cluster, Role one, Role other) {
   PacketBudget budget = budget_of(cluster);
   // Those that carry control have the most writes, since frames wait for their period.
-  if (one == Role::kGateway || other == Role::kGateway)
+  if (one == Role::kGateway || other == Role::kGateway) {
     budget.gateways = gateways_for(cluster, Connections::kOnlyControl).count;
+    budget.gateways_carry_frames = budget.gateways == cluster.count(Role::kGateway);
+  }
   return {budget, cluster.site->fabric, one, other};
 }
 
