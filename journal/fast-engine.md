@@ -149,3 +149,12 @@ What bounds each now:
 | `drift`'s work | The planner alone takes 0.14 core-seconds a second, the meters 0.27, the link model and its reports 0.17, and results 0.2. Those that the full engine shares already pass the target |
 | Coflows and flows | The shared senders and receivers take 44% of coflows, the link model 25%, the planner 7% and the meters 6%. No function has 4%. The target needs a coarser model of flows, which would not agree within 5% |
 | `capacity` | Sixteen trials count, and thirteen of them move circuits, at 20 core-seconds or more each. Four depend on each other |
+
+## The test of agreement counted luck
+
+The test played 20 mixes at one start each, and wanted 17 to agree. At `a6789b72` 18 did. After links at rest began to share a heartbeat, 16 did.
+In seed 1015 the full engine's first stage came 2 µs later, and its direct share went from 0.9212 to 0.9278, against the fast engine's 0.9209. In seed 1003 the flows' p99 went from 0.72 to 0.76 ms.
+The first guesses, the balancer's new swaps and the link model's running sums, were wrong: builds with those changes alone gave the old figures.
+
+Over eight starts both seeds agree, before the change and after it, and so does seed 1012, which missed in both. So the test now uses the manual's method: a mix that misses is judged by its means over six starts.
+With luck taken out, it allows one miss in place of three.

@@ -147,10 +147,11 @@ def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, options):
 
 
 def test_the_engines_agree_on_most_random_mixes(binary):
+    """A shift of microseconds can take a figure past its margin, so a mix that misses is judged by six starts."""
     command = [sys.executable, SEARCH / "engines.py", "--binary", binary,
-               *"--jobs 2 --first 1000 --seeds 20".split()]
+               *"--jobs 2 --first 1000 --seeds 20 --shifts 6".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
-    assert "failed" not in printed and int(re.search(r"(\d+) of 20 seeds agreed", printed)[1]) >= 17, printed
+    assert "failed" not in printed and int(re.search(r"(\d+) of 20 seeds agreed", printed)[1]) >= 19, printed
 
 
 def test_flows_that_end_within_a_read_get_no_circuits_in_either_engine(rehearse):
