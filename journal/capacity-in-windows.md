@@ -58,8 +58,8 @@ The two came within 15% on paper, so the simple one stayed.
 
 ## The racks and the time
 
-The lightest trial that failed gives them, from its own series and its ToRs' totals: the shortest time with nine tenths of its drops, and the ToRs that dropped nine tenths, up to five. If that trial was stopped early, it is played once more to its end.
-With windows they are of the window that dropped most, and the ToRs' totals include its warm-up.
+The lightest trial that failed gives them, from its log of drops: the shortest time with nine tenths of its drops, and the ToRs that dropped nine tenths, up to five. If that trial was stopped early, it is played once more to its end.
+With windows it is always played once more, in all of them. At first they were taken from the window that dropped most, with its warm-up, which [blamed the wrong racks](bugs/4284-windows-misplace-the-drops.md).
 
 ## A whole day
 
@@ -73,3 +73,5 @@ With windows they are of the window that dropped most, and the ToRs' totals incl
 A third run was stopped after 10 s, when the time set aside for these ran out. Both searches made 11 trials of 144 windows, and named ToR 87, as a receiver, from 2:10:24 to 2:18:25.
 
 The aim of 120 s is missed. The search keeps 28 of the 32 cores busy, and would take 134 s on all of them, so it needs less work and not only a better spread.
+
+These runs came before the last trial was played in every window. That adds a pass, which has not been timed on this trace.

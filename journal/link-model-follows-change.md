@@ -50,6 +50,9 @@ In all five, the stages, retarget times, shares of paths, drops and queueing wer
 **A wrong guess.** I expected the same with relays. But where the core is full and the circuits are too few for all who ask, single ToRs differed by up to 10%, either way. Circuits are dealt in turns over a few rounds,
 and the sources now come in another order, which is the likely cause. The fabric's sum agrees within 0.3%, so that is what the test compares there.
 
+A model that did not write this compared the programs from before and after it on 36 random traces at 140 ToRs: a full core, an incast, spread traffic, flows, a slow ramp and rotors, with and without circuits.
+Dropped bytes agreed within 0.2%, except for spread traffic on packets and circuits, where both traces dropped 1.4% more than before. The cause of that was not traced. Most of the rotor traces were overloaded, and none had a drain.
+
 ## What stands in the way now
 
 An hour at 4,096 ToRs on the default fabric takes 57 core-seconds on four threads, and the leader's thread has 25 of them. Its profile is flat: `Ledger::book` 7%, the forecaster's visits 5%, demand peaks 4%.

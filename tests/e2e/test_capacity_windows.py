@@ -1,6 +1,7 @@
 """`heliostat capacity` on traces that are long enough to be cut into windows."""
 
 import json
+import re
 
 import pytest
 
@@ -58,6 +59,51 @@ def test_it_says_that_it_cuts_and_agrees_with_an_unbroken_search(heliostat, tmp_
     (only,) = unbroken["candidates"]
     assert float(shown.splitlines()[1].split()[1]) == pytest.approx(only["scale"], rel=0.01)
     assert only["bottleneck"]["tors"][0]["tor"] == 77
+
+
+def shares_of_tors(result):
+    return {each["tor"]: each["share"] for each in result["candidates"][0]["bottleneck"]["tors"]}
+
+
+def burst(start, dst, seconds):
+    """It is as heavy as the busy time of write_trace()."""
+    return "".join(row(start, src, dst, 39, seconds) for src in range(10))
+
+
+# Each busy time but the last is played again in a warm-up. With no allowance, one window fails the trial.
+@pytest.mark.parametrize("share", [0, 0.005])
+def test_the_bottleneck_has_each_drop_of_the_whole_trace_once(heliostat, tmp_path, share):
+    """Bug 4284."""
+    write_trace(tmp_path, 400, burst(1000, 78, 60) + burst(1900, 79, 40))
+    result = found(heliostat, "--max-dropped-share", share)
+    assert shares_of_tors(result) == pytest.approx({77: 0.5, 78: 0.3, 79: 0.2}, abs=0.01)
+    # Nine tenths of the 200 busy seconds leave out 20 at either end, or some at each.
+    limit = result["candidates"][0]["bottleneck"]
+    assert limit["share"] == pytest.approx(0.9, abs=0.01)
+    assert 399 <= limit["from_ms"] / 1000 <= 421
+    assert (limit["until_ms"] - limit["from_ms"]) / 1000 == pytest.approx(1520, abs=2)
+
+
+def test_both_ends_of_the_time_have_one_form(heliostat, tmp_path):
+    """Bug 4284."""
+    write_trace(tmp_path, 400, burst(1000, 78, 100))
+    assert re.search(r"came from 0:0[67]:\d\d to 0:1[78]:\d\d ", heliostat(*CAPACITY, "--unbroken").stdout)
+
+
+def test_a_flow_that_outlasts_its_window_hides_none_of_its_drops(heliostat, tmp_path):
+    write_trace(tmp_path, 700, burst(1300, 78, 100) + f"1199000000,30,40,{10**12},\n")
+    result = found(heliostat)
+    assert result["windows"]["count"] == 4
+    assert shares_of_tors(result) == pytest.approx({77: 0.5, 78: 0.5}, abs=0.01)
+
+
+def test_a_brief_burst_at_the_end_of_a_window_counts_once(heliostat, tmp_path):
+    """Bug 4222. ToR 99 is sent 4,000 Gb/s for 0.1 s, and may drop 100 Gb of the trace's 2,640 Tb."""
+    brief = "".join(f"599870000,{src},99,{5 * 10**9},100000\n" for src in range(10))
+    write_trace(tmp_path, 700, brief)
+    scales = [found(heliostat, "--max-dropped-share", 100 / 2_640_000, *args)["candidates"][0]["scale"]
+              for args in ((), ("--unbroken",))]
+    assert scales == pytest.approx([80 / (401 - 100)] * 2, rel=0.02)
 
 
 def test_the_answer_does_not_depend_on_threads(heliostat, tmp_path):

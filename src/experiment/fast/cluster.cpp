@@ -19,6 +19,7 @@ Path path_of_trickles(const Fabric& fabric) {
 Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads)
     : site_(site),
       trace_end_(kTraceStart + experiment.trace.length()),
+      warm_up_end_(experiment.warm_up > 0s ? kTraceStart + experiment.warm_up : kNever),
       period_(load_report_period(site)),
       rounds_(site.fabric),
       threads_(std::min(threads, site.layout.hosts + 2), kThreadsWaitFor),
@@ -144,6 +145,7 @@ bool Cluster::has_many_events() const {
 
 Records Cluster::records(bool are_last) {
   window_.end = now_;
+  window_.ends_warm_up = now_ == warm_up_end_;
   window_.leader = leader_.record(now_);
   on_hosts(weight_, [&](HostId /*id*/, Host& host) {
     host.record_sent(window_, are_last);

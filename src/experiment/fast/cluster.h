@@ -80,6 +80,7 @@ class Cluster {
 
   const Site& site_;
   Time trace_end_;
+  Time warm_up_end_;  // kNever if there is no warm-up.
   Duration period_;
   Rounds rounds_;
   ThreadPool threads_;

@@ -46,6 +46,7 @@ void Cluster::fill(Batch& batch, SampleClock& samples) {
     batch.push_back(std::move(spare_windows_.back()));
     spare_windows_.pop_back();
     batch.back().end = end;
+    batch.back().ends_warm_up = end == warm_up_end_;
   }
 }
 

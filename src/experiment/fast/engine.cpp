@@ -47,7 +47,10 @@ class Run {
           cluster_.has_many_events())
         take(cluster_.records(false));
     }
-    if (!goes_on) return Json();
+    if (!goes_on) {
+      if (experiment_.drops) record_last();
+      return Json();
+    }
     const bool drained = cluster_.drained();  // Later moves will stir it again, though with no bytes.
     // The moves under way get the time that a full rehearsal takes to find that it is over.
     for (const Time end = cluster_.now() + 4 * site_.fabric.data_plane.frame_period; cluster_.now() < end;) {
@@ -76,6 +79,11 @@ class Run {
     sample_at_ = recorder_.sample(now);
   }
 
+  void record_last() {
+    show(cluster_.records(true), true);
+    recorder_.sample_last(cluster_.now());
+  }
+
   // No bytes cross between processes here, so one host keeps the books for all.
   void show(Records all, bool is_last) {
     auto& [now, leader, records] = all;
@@ -101,8 +109,7 @@ class Run {
         .engine = Engine::kFast, .start = kTraceStart, .end = cluster_.now(), .faults = Json::array()};
     if (!drained) ending.warnings.emplace_back("the run was ended before the fabric had drained");
     cluster_.requests().conclude(ending);
-    show(cluster_.records(true), true);
-    recorder_.sample_last(ending.end);
+    record_last();
     recorder_.end_circuits();
     Experiment played = experiment_;
     if (jobs_) {

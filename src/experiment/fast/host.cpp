@@ -110,7 +110,7 @@ void Host::record_sent(Window& window, bool is_last) {
   Record& record = window.hosts[id_].record;
   senders_.take_events(record.events);
   record.ledger = sent_;
-  senders_.describe(is_last, record.host.emplace());
+  senders_.describe(is_last || window.ends_warm_up, record.host.emplace());
 }
 
 void Host::record_received(Window& window, bool is_last) {
@@ -121,10 +121,11 @@ void Host::record_received(Window& window, bool is_last) {
   record.ledger = totals.as_ledger();
   record.incarnation = kBoot;
   record.as_of = window.end;
-  if (!is_last) return;
+  if (!is_last && !window.ends_warm_up) return;
   Queueing queueing = senders_.queueing();
   HostRecord& tors = record.host.value();
   receivers_.add_totals(tors, queueing);
+  if (!is_last) return;
   tors.queueing_mib_us = queueing.mib_us();
   ByteCounter held;
   senders_.count_held(held);

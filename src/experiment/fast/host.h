@@ -25,8 +25,8 @@ class Host {
   // A window may skip this and hand_over(), and the next then has what was sent in both.
   void receive(Window& window);
 
-  // Each adds to the window's record, right after its phase. Only the last record has totals, and the bytes
-  // that are held.
+  // Each adds to the window's record, right after its phase. Only the last record has the bytes that are
+  // held. It has each ToR's totals, and so has the one that ends a warm-up.
   void record_sent(Window& window, bool is_last);
   void record_received(Window& window, bool is_last);
 

@@ -29,6 +29,7 @@ struct Window {
   Time end;
   Time sent_until;  // As far as the link model has got, which is how far the ToRs send.
   bool all_hosts_busy = false;
+  bool ends_warm_up = false;  // Its records then have each ToR's totals, as the last ones do.
   std::vector<Orders> orders;
   IdVector<HostId, OfHost> hosts;
   Record leader;

@@ -16,8 +16,8 @@ struct CapacityLimits {
   std::optional<double> most_completion_ms;  // Of any flow with no duration, and of any job if rows wait.
 };
 
-// One rehearsal of a multiple of the trace. If that is cut into windows, the summary and the bottleneck are
-// of the window that dropped most, or else of the busiest.
+// One rehearsal of a multiple of the trace. If that is cut into windows, the summary is of the window that
+// dropped most, or else of the busiest.
 struct Trial {
   enum class Verdict : std::uint8_t { kCarried, kDrops, kSlowFlows };
 
@@ -26,7 +26,7 @@ struct Trial {
   double dropped_share = 0;  // If it was stopped, of the bytes accepted until then.
   Json summary;              // Null if it was stopped once the verdict was certain.
   Engine engine = Engine::kFull;
-  std::optional<Bottleneck> bottleneck;  // Unless it dropped nothing, or was stopped.
+  std::optional<Bottleneck> bottleneck;  // Only if the whole trace was played, and some was dropped.
 
   [[nodiscard]] bool carried() const { return verdict == Verdict::kCarried; }
   // Empty if there were no flows, or some had not finished.

@@ -295,12 +295,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   if (ending.engine == Engine::kFast) withhold_unchecked(summary);
   if (experiment.control_only) withhold_traffic(summary);
   if (extras.is_object()) summary.update(extras);
-  if (experiment.out.empty()) {
-    if (experiment.returns_charts)
-      summary["charts"] = {{"series", observed.series.columns()},
-                           {"worst_tors", observed.hosts.worst_tors()}};
-    return summary;
-  }
+  if (experiment.out.empty()) return summary;
 
   if (!pairs.is_null()) scored.charts["pairs"] = std::move(pairs);
   if (has_jobs) HELIO_TRY(jobs.write(experiment.out / kJobsFile));

@@ -37,9 +37,10 @@ struct Experiment {
   IdleCuts cuts;                    // A rehearsal sets them for itself.
   std::optional<FabricState> from;  // How the fabric stands as the trace begins, if not dark.
   bool plans_beside_schedule = false;
-  // With no `out`, the summary then has `series` and `worst_tors` under `charts`.
-  bool returns_charts = false;
-  std::shared_ptr<class PairLog> pairs;  // A run sets it for itself.
+  // The fast engine takes stock exactly this long into the trace, and `drops` leaves out all before.
+  Duration warm_up{};
+  std::shared_ptr<struct DropLog> drops;  // If set, the run fills it in.
+  std::shared_ptr<class PairLog> pairs;   // A run sets it for itself.
 
   // The leader has heard of all heavy traffic this long after it began. Planning from a recorded state waits
   // for that.

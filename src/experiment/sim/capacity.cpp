@@ -46,7 +46,7 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
                         Engine engine, std::size_t threads, bool to_the_end = false) {
   if (search.windows) return try_in_windows(search, candidate, scale, threads, to_the_end);
   Experiment experiment = HELIO_TRY(at_scale(candidate.experiment, scale));
-  experiment.returns_charts = true;
+  experiment.drops = std::make_shared<DropLog>();
   const CapacityLimits& limits = search.limits;
   const Bytes offered = experiment.trace.bytes();
   const double overdue_ms = latest_end_ms(search, experiment.trace);
@@ -76,7 +76,7 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
     return try_scale(search, candidate, scale, Engine::kFull, threads, to_the_end);
   trial.summary = HELIO_TRY(std::move(summary));
   if (trial.summary.is_null()) return trial;
-  trial.bottleneck = take_bottleneck(trial.summary);
+  trial.bottleneck = bottleneck_of(std::move(*experiment.drops));
 
   if (const Result<> kept = check_promises(trial.summary); !kept)
     return failed("{}: {}", options.name, kept.error().message);
@@ -223,11 +223,10 @@ class CandidateSearch {
     return scale;
   }
 
-  // A trial that was stopped has not told where it dropped, so the one that sets the limit is played again.
+  // A trial that ended early has not told where it dropped, so the one that sets the limit is played again.
   Result<> find_bottleneck() {
     const Trial* limit = trials_.smallest_not_carried();
-    if (limit == nullptr || limit->verdict != Trial::Verdict::kDrops || !limit->summary.is_null() ||
-        threads_() == 0)
+    if (limit == nullptr || limit->verdict != Trial::Verdict::kDrops || limit->bottleneck || threads_() == 0)
       return {};
     trials_.all[limit - trials_.all.data()].bottleneck =
         HELIO_TRY(try_scale(search_, candidate_, limit->scale, limit->engine, threads_(), true)).bottleneck;

@@ -1,6 +1,7 @@
 #include "experiment/sim/windowed_trial.h"
 
 #include <atomic>
+#include <limits>
 
 #include "base/thread_pool.h"
 
@@ -8,9 +9,6 @@ namespace heliostat {
 namespace {
 
 using TraceWindow = TraceWindows::Window;
-
-// Of the allowance. A window near the answer stays below this, and so can tell where it dropped.
-constexpr double kFarTooMuch = 2;
 
 class WindowedTrial {
  public:
@@ -24,6 +22,7 @@ class WindowedTrial {
         offered_(static_cast<double>(candidate.experiment.trace.bytes().value) * scale),
         allowance_(offered_ * search.limits.most_dropped_share),
         to_the_end_(to_the_end),
+        ends_beyond_(to_the_end ? std::numeric_limits<double>::max() : allowance_),
         dropped_(windows_.size()),
         outcomes_(windows_.size()) {}
 
@@ -43,22 +42,22 @@ class WindowedTrial {
  private:
   struct Outcome {
     Json summary;
-    std::optional<Bottleneck> bottleneck;
+    std::shared_ptr<DropLog> drops;  // If the trial goes to the end.
   };
 
   // Drops only rise, so a window that has ceased to count will not count in the end either.
   [[nodiscard]] bool counts(std::size_t index) const {
     double before = 0;
     for (const std::atomic<double>& dropped : std::span(dropped_).first(index)) before += dropped;
-    return before <= allowance_;
+    return before <= ends_beyond_;
   }
 
   Result<Outcome> play(std::size_t index, std::size_t threads) {
     const TraceWindow& window = windows_[index];
     Experiment experiment = candidate_.experiment;
     experiment.trace = HELIO_TRY(cut_.rows_of(window, scale_, experiment.fabric.tors));
-    experiment.returns_charts = true;
-    const Duration warm_up = window.from - window.played_from;
+    experiment.warm_up = window.from - window.played_from;
+    if (to_the_end_) experiment.drops = std::make_shared<DropLog>();
     Bytes in_warm_up;
     const auto note = [&](Bytes dropped) {
       dropped_[index] = static_cast<double>((dropped - in_warm_up).value);
@@ -69,43 +68,38 @@ class WindowedTrial {
     options.threads = threads;
     options.name = fmt::format("{} at {} times, from {} s", candidate_.name, scale_, window.from / 1s);
     options.stop_when = [&](Duration elapsed, const ByteTotals& totals) {
-      if (elapsed <= warm_up) in_warm_up = totals.all_dropped();
+      if (elapsed <= experiment.warm_up) in_warm_up = totals.all_dropped();
       note(totals.all_dropped());
       // Only flows can be left so late, and they are never dropped.
       const bool overdue = elapsed > window.until - window.played_from + kCountingSlack &&
                            totals.all_delivered() + totals.all_dropped() < experiment.trace.bytes() &&
                            search_.load.flow_share > 0;
-      return overdue || !counts(index) || (!to_the_end_ && dropped_[index] > kFarTooMuch * allowance_);
+      return overdue || !counts(index) || dropped_[index] > ends_beyond_;
     };
-    Outcome outcome{HELIO_TRY(rehearse(experiment, options))};
+    Outcome outcome{HELIO_TRY(rehearse(experiment, options)), experiment.drops};
     if (outcome.summary.is_null()) return outcome;
     if (const Result<> kept = check_promises(outcome.summary); !kept)
       return failed("{}: {}", options.name, kept.error().message);
     note(Bytes(dropped_bytes(outcome.summary)));
-    outcome.bottleneck = take_bottleneck(outcome.summary, warm_up);
     return outcome;
   }
 
   Result<Trial> conclude() {
     double all = 0;
     std::size_t worst = 0;
-    for (std::size_t index = 0; index < windows_.size() && all <= allowance_; ++index) {
+    DropLog drops;
+    for (std::size_t index = 0; index < windows_.size() && all <= ends_beyond_; ++index) {
       if (!outcomes_[index]) return std::unexpected(outcomes_[index].error());
       all += dropped_[index];
       if (dropped_[index] > dropped_[worst]) worst = index;
-    }
-    auto& [summary, bottleneck] = *outcomes_[worst];
-    if (bottleneck && all > 0) {
-      bottleneck->from += windows_[worst].played_from;
-      bottleneck->until += windows_[worst].played_from;
-      bottleneck->share *= dropped_[worst] / all;
+      if (to_the_end_) drops.add(*outcomes_[index]->drops, windows_[index].played_from);
     }
     return Trial{.scale = scale_,
                  .verdict = all > allowance_ ? Trial::Verdict::kDrops : Trial::Verdict::kCarried,
                  .dropped_share = all / offered_,
-                 .summary = std::move(summary),
+                 .summary = std::move(outcomes_[worst]->summary),
                  .engine = Engine::kFast,
-                 .bottleneck = std::move(bottleneck)};
+                 .bottleneck = bottleneck_of(std::move(drops))};
   }
 
   const CapacitySearch& search_;
@@ -117,6 +111,7 @@ class WindowedTrial {
   double offered_;
   double allowance_;
   bool to_the_end_;
+  double ends_beyond_;                        // More dropped bytes than this end the trial.
   std::vector<std::atomic<double>> dropped_;  // By each window so far, after its warm-up.
   std::vector<Result<Outcome>> outcomes_;
 };

@@ -49,11 +49,14 @@ std::string criterion(const CapacityReport& report) {
       text, percent(report.flow_share));
 }
 
-// As in "0.35 s", or "6:10:00" later in a long trace.
-std::string time_in_trace(Duration time) {
-  if (time < 10min) return fmt::format("{:g} s", rounded(in_ms(time) / 1000, 3));
-  const std::int64_t seconds = std::chrono::round<std::chrono::seconds>(time) / 1s;
-  return fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+// As in "0.35 s to 2 s", or "0:06:10 to 6:10:00" if it ends later in a long trace.
+std::string span_in_trace(Duration from, Duration until) {
+  if (until < 10min)
+    return fmt::format("{:g} s to {:g} s", rounded(in_ms(from) / 1000, 3), rounded(in_ms(until) / 1000, 3));
+  const auto on_a_clock = [](std::int64_t seconds) {
+    return fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+  };
+  return on_a_clock(from / 1s) + " to " + on_a_clock(std::chrono::ceil<std::chrono::seconds>(until) / 1s);
 }
 
 // How the trace was cut, and what set each candidate's limit.
@@ -68,10 +71,10 @@ std::vector<std::string> capacity_notes(const CapacityReport& report) {
       racks.push_back(fmt::format("ToR {} ({}, {:.0f}%)", rack.tor, rack.receiving ? "receiving" : "sending",
                                   100 * rack.share));
     }
-    notes.push_back(fmt::format("{}: at {} times, {:.0f}% of the drops came from {} to {} of the trace{}{}.",
+    notes.push_back(fmt::format("{}: at {} times, {:.0f}% of the drops came from {} of the trace{}{}.",
                                 entry.name, entry.trials.smallest_not_carried()->scale,
-                                100 * bottleneck->share, time_in_trace(bottleneck->from),
-                                time_in_trace(bottleneck->until), racks.empty() ? "" : ", most at ",
+                                100 * bottleneck->share, span_in_trace(bottleneck->from, bottleneck->until),
+                                racks.empty() ? "" : ", most at ",
                                 racks.empty() ? "" : in_a_sentence(racks)));
   }
   if (report.windows) {

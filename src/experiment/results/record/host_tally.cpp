@@ -40,6 +40,10 @@ void HostTally::take(HostId host, const HostRecord& record, bool is_baseline) {
   last.tors = record.tors;
 }
 
+void HostTally::forget_drops() {
+  for (Tor& tor : tors_) tor.dropped = tor.dropped_as_receiver = Bytes();
+}
+
 Bytes HostTally::buffered() const {
   Bytes total;
   for (const Host& host : hosts_) total += host.buffered;
@@ -71,6 +75,16 @@ Json HostTally::worst_tors() const {
                     {"peak_buffer_bytes", tors_[id].peak_buffer.value}});
   }
   return rows;
+}
+
+std::map<TorId, DropLog::AtTor> HostTally::drops() const {
+  std::map<TorId, DropLog::AtTor> all;
+  for (const TorId id : tors_.ids()) {
+    const Tor& tor = tors_[id];
+    if (tor.dropped > Bytes())
+      all[id] = {static_cast<double>(tor.dropped.value), static_cast<double>(tor.dropped_as_receiver.value)};
+  }
+  return all;
 }
 
 }  // namespace heliostat

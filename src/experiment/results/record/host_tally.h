@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "experiment/results/record/drop_log.h"
 #include "experiment/results/summary.h"
 #include "protocol/record.h"
 
@@ -16,6 +18,8 @@ class HostTally {
   void restart(HostId host) { hosts_[host] = {}; }
   // If `is_baseline`, what the host has counted so far is left out.
   void take(HostId host, const HostRecord& record, bool is_baseline);
+  // Leaves out the drops of each ToR so far.
+  void forget_drops();
 
   [[nodiscard]] Bytes buffered() const;
   // The fullest buffer seen since the last call.
@@ -27,6 +31,7 @@ class HostTally {
   [[nodiscard]] Json mean_queueing_us(Bytes delivered) const;
   // Those that dropped most, then those whose buffers were fullest.
   [[nodiscard]] Json worst_tors() const;
+  [[nodiscard]] std::map<TorId, DropLog::AtTor> drops() const;
 
  private:
   struct Host {

@@ -26,11 +26,12 @@ Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll
       experiment_(experiment),
       observed_(site, experiment),
       poll_period_(poll_period),
-      samples_(poll_period),
+      samples_(poll_period, experiment.warm_up),
       queue_(spare_thread, kJobsWorthWaking) {}
 
 void Recorder::begin(Time trace_start) {
   start_ = trace_start;
+  if (experiment_.drops) *experiment_.drops = DropLog();  // A rehearsal may be begun again.
   queue_.post([this, trace_start] {
     observed_.stages.begin(
         trace_start, [this](Epoch first) { return observed_.circuits.inherited(first); },
@@ -243,10 +244,20 @@ void Recorder::add_sample(Time now, bool is_last) {
                             .bytes = observed_.totals,
                             .buffered = observed_.hosts.buffered(),
                             .fullest_buffer = observed_.hosts.take_fullest()};
+  if (experiment_.drops) log_drops(sample.at, is_last, *experiment_.drops);
   queue_.post([this, sample, is_last]() mutable {
     sample.lit_circuits = observed_.circuits.lit_count();
     is_last ? observed_.series.add_last(sample, poll_period_ / 2) : observed_.series.add(sample);
   });
+}
+
+void Recorder::log_drops(Duration at, bool is_last, DropLog& log) {
+  const Bytes dropped = observed_.totals.all_dropped();
+  const auto [from, before] = std::exchange(last_drops_, std::pair(at, dropped));
+  if (at == experiment_.warm_up) observed_.hosts.forget_drops();
+  if (at <= experiment_.warm_up) return;
+  if (dropped > before) log.spans.push_back({from, at, static_cast<double>((dropped - before).value)});
+  if (is_last) log.tors = observed_.hosts.drops();
 }
 
 void Recorder::end_circuits() {

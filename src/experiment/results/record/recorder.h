@@ -8,6 +8,7 @@
 #include "experiment/results/record/circuit_log.h"
 #include "experiment/results/record/completeness.h"
 #include "experiment/results/record/control_tally.h"
+#include "experiment/results/record/drop_log.h"
 #include "experiment/results/record/flow_log.h"
 #include "experiment/results/record/host_tally.h"
 #include "experiment/results/record/retarget_steps.h"
@@ -77,6 +78,7 @@ class Recorder {
   // Whether the record is from before the run, so that all that it counts is to be left out.
   bool precedes_run(Time now, const Arrival& arrival, const Record& record);
   void add_sample(Time now, bool is_last);
+  void log_drops(Duration at, bool is_last, DropLog& log);
   void spread_drops(Time now, NodeId node, const Arrival& arrival, const Process& process,
                     const Ledger& ledger);
   void count_dark_time(const CircuitUp& up, Time origin);
@@ -90,6 +92,7 @@ class Recorder {
   Observations observed_;
   Duration poll_period_;
   SampleClock samples_;
+  std::pair<Duration, Bytes> last_drops_;  // The time of the last sample, and what had been dropped by then.
   std::map<NodeId, Process> processes_;
   Time start_ = kNever;
   Time earliest_start_ = kNever;  // By our clock. A feeder whose clock is ahead starts sooner.

@@ -1,5 +1,7 @@
 #include "experiment/results/record/time_series.h"
 
+#include <algorithm>
+
 #include "experiment/results/distribution.h"
 
 namespace heliostat {
@@ -15,6 +17,7 @@ void SampleClock::sampled(Duration at) {
     interval_ *= 2;
   }
   next_at_ = interval_ * (at / interval_ + 1);
+  if (at < also_at_) next_at_ = std::min(next_at_, also_at_);
 }
 
 void TimeSeries::add_dark(Duration from, Duration until) {

@@ -10,13 +10,15 @@ namespace heliostat {
 // Says when to take samples. A long run gets a longer interval rather than more of them.
 class SampleClock {
  public:
-  explicit SampleClock(Duration interval) : interval_(interval) {}
+  // One sample falls on `also_at`, whatever the interval is by then.
+  explicit SampleClock(Duration interval, Duration also_at = 0s) : interval_(interval), also_at_(also_at) {}
 
   [[nodiscard]] Duration next_at() const { return next_at_; }
   void sampled(Duration at);
 
  private:
   Duration interval_;
+  Duration also_at_;
   Duration next_at_{};
   std::size_t kept_ = 0;  // By the series.
 };
