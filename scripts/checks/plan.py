@@ -27,7 +27,7 @@ LIVE_FOLDERS = {"drivers", "live"}
 # These simulate a cluster on one thread, where there is no race to find. The thread sanitizer would make them take
 # thirty times as long, so it takes only those of their tests that have "Threads" in their names.
 SIMULATIONS = {"consensus", "controller", "data_plane", "faults", "planner", "sim"}
-SLOW_FOLDERS = {"faults", "fuzz", "sim"}
+SLOW_FOLDERS = {"data_plane", "faults", "fuzz", "planner", "sim"}
 
 BUILD = Job("build", f"{ROOMY_COMPILER} {YIELDING} scripts/build --tests", CORES, makes=Path("build/heliostat"))
 
@@ -65,11 +65,12 @@ def sanitized(name: str, sanitizers: str, folders: dict[str, str]) -> Iterator[J
     """`folders` gives the further options of ctest for each folder of tests to run."""
     tree = f"build-{name}"
     targets = " ".join(f"tests/{folder}/all" for folder in folders)
+    # It does not yield, since the slowest tests wait for it.
     build = Job(f"build {name}",
                 f"{ROOMY_COMPILER} cmake -S . -B {tree} -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON "
                 f"-DCMAKE_UNITY_BUILD_BATCH_SIZE={SANITIZED_BATCH} -DHELIOSTAT_TESTS=ON "
                 f"-DHELIOSTAT_SANITIZE={sanitizers} && "
-                f'{YIELDING} ninja -C {tree} -j "$JOBS" -k 0 heliostat {targets}',
+                f'ninja -C {tree} -j "$JOBS" -k 0 heliostat {targets}',
                 HALF, makes=Path(tree, "heliostat"))
     for folder, options in folders.items():
         yield unit_job(name, build, folder, tree, options)

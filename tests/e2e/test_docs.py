@@ -7,6 +7,8 @@ import pytest
 from conftest import ROOT
 from manual import PAGES, anchors, run_examples, tokens
 
+pytestmark = pytest.mark.cores(8)  # Its examples start clusters of 75 processes.
+
 # test_failures_of_scale.py runs docs/rehearsal.md. The pages of measurements need whole machines.
 RUNNABLE = ["access", "cabling", "capacity", "cluster", "configuration", "equipment", "file-formats", "importing",
             "monitoring", "notices", "looking-ahead", "internals/packet-engine", "maintenance", "operating",
