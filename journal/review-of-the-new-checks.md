@@ -42,3 +42,35 @@ A model that wrote none of these changes compared each with its form in `a6789b7
 2. Add a case to `test_gnmi.py` in which two ToRs share only their `b`.
 
 [Bug 4242](bugs/4242-a-fresh-history-lacked-the-forged-case.md) admits the first.
+
+## Changes made so that CI would pass
+
+A model that wrote none of these read them, from `046ca2e4` to `a39674ff`, beside the logs of the runs that had failed. It ran nothing.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_replayed_times.py`: the full engine must replay exactly | Yes. It required a failure that no longer came | **Stricter.** But nobody traced why it passes, and the cause of bug 3109 remains. So an unrelated change of messages may fail it, and the README's row, which now names only the fast engine, rests on 130 seeds of one shape |
+| `test_true_figures.py`: a paused host's first drop is 250 ms later | Yes. Since bug 4003, what waits for a paused host is delivered, so a drop at 300 ms would be an error | **As strict.** The window is still 60 ms, and the new lower bound guards that fix. The first drop is at 580 ms of a trace of 600, so a longer trace would make a late drop easier to tell from none. No case here now checks the date of bytes that are written off after a lease or more |
+| `test_fast_engine.py`: six starts for a mix that misses, and 19 of 20 | Brittle, more than wrong. Two microseconds moved a seed past its margin, but the engines did disagree on that input | **Weaker for single runs, and stricter for bias.** See below |
+| `test_docs.py`: eight cores | No. It showed that the examples of the README, `cluster.md` and `buying.md` fail on two cores | **Weaker.** See below |
+| `scripts/lint`: units of 20 files | No, only slow | **Slightly weaker.** Every file is still read, with the same checks. A check that follows calls sees fewer bodies. A clash of private names between two units of a test folder is now found by nothing, until a new file moves them into one. The debug build still has whole folders of `src/` |
+| `plan.py`: sanitized units of 20 files | No, only slow | **As strict.** The same tests run under the same sanitizers. Those builds also lost their `nice`, and so compete with tests whose commands have a time limit. That can fail a good test, but not pass a bad one |
+
+### The engines' agreement
+
+The old test allowed three mixes to miss at one start. The new one allows all twenty to, if their means over six starts agree. It so no longer bounds the error of one run, which is what a user gets.
+It also looks again only at misses, so a mix that agreed by luck keeps its pass. In return, it allows one lasting bias where the old one allowed three. The method is the manual's own, and older than the failure.
+
+The evidence in [fast-engine.md](fast-engine.md) has two gaps. It is for eight starts, and the test uses six. And it covers three of the four seeds that missed: seed 1016, whose flows' p50 is 10% off, is not mentioned. If that one still misses, the test has no slack.
+
+To make it good, give `--every-shift`, and also bound the gap of each single start, say at three margins.
+
+### The manual's examples
+
+`CONTRIBUTING.md` says that tests pass on two cores. On a machine with two, this file gets two whatever its mark, and fails. The mark only keeps CI from showing that.
+Two of the examples ended with an incomplete record, as a feed stopped for 0.7 to 0.8 s, and said that they had too few cores. The third recorded no rows, three seconds into a replay.
+The old queue did give this file eight cores, so it is no weaker than at `a6789b72`. Either the examples should be small enough for two, or the manual should say what they need.
+
+### A failure that no change answered
+
+`test_a_wait_that_hardly_runs_still_times_out` failed in the same run as the examples. Neither it nor the command had changed by `a39674ff`. See [bug 4323](bugs/4323-a-wait-asks-everyone-after-its-timeout.md).
