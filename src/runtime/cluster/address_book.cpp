@@ -37,7 +37,7 @@ struct AddressBook::Shared {
 };
 
 AddressBook::AddressBook(std::filesystem::path cluster_file)
-    : shared_(new Shared{.file = std::move(cluster_file)}) {}
+    : shared_(std::make_shared<Shared>(std::move(cluster_file))) {}
 
 std::optional<Address> AddressBook::find(NodeId id) const {
   const std::scoped_lock lock(shared_->mutex);
