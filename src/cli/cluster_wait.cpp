@@ -1,8 +1,6 @@
 #include "cli/cluster_option.h"
-#include "control/operator/views.h"
 #include "deploy/new_mark.h"
 #include "deploy/readiness.h"
-#include "runtime/clients/operator_client.h"
 #include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/net/tls.h"
@@ -33,16 +31,6 @@ class RefusalWatch {
   Duration hopeful_at_ = runtime_.time_listened();
 };
 
-// What the replicas say that they wait for, as `status` would show it. Empty if nothing, or if none answers.
-std::string refusal_of_replicas(const Cluster& cluster) {
-  Survey survey = status_survey(all_nodes_of(cluster));
-  if (!conduct(cluster, survey)) return "";
-  const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.replica_machines());
-  return status.at("replicas").empty() || !status.at("refusal").is_string()
-             ? ""
-             : status.at("refusal").get<std::string>();
-}
-
 class ClusterWait : public Command {
  public:
   Usage usage() override {
@@ -71,16 +59,10 @@ class ClusterWait : public Command {
       HELIO_TRY(check_token_allows(cluster, runtime->transport(), Permission::kView));
       return found ? found() : Result<>();
     };
-    const Result<Boots> ready =
-        await_ready(cluster, *runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s, attend);
-    if (!ready) {
-      Error error = ready.error();
-      if (const std::string why = refusal_of_replicas(cluster); !why.empty())
-        error.message += ".\nThe replicas say: " + why;
-      return std::unexpected(std::move(error));
-    }
+    const Boots ready =
+        HELIO_TRY(await_ready(cluster, *runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s, attend));
     unmark_new(cluster);
-    fmt::print("All {} processes were ready after {:.1f} s\n", ready->size(),
+    fmt::print("All {} processes were ready after {:.1f} s\n", ready.size(),
                in_ms(clock_now() - began) / 1000);
     return {};
   }

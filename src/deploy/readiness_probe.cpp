@@ -30,6 +30,8 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   if (const auto* reply = std::get_if<OperatorReply>(&message); reply != nullptr && reply->status) {
     status_due_[from] = next_question(now, status_due_[from]);
     reply->status->disk_stalled ? void(hung_.insert(from)) : void(hung_.erase(from));
+    refusals_[from] = reply->status->refusal;
+    if (refusals_[from].empty()) refusals_.erase(from);
     if (reply->status->leading && !reply->fenced) {
       committed_ = reply->committed;
       if (reply->id == trial_id_) trial_ = reply->status->last_entry;
@@ -140,7 +142,9 @@ std::string ReadinessProbe::laggards(const Transport& transport) const {
     names.push_back(trouble.empty() ? id.name() : fmt::format("{} ({})", id.name(), trouble));
   }
   if (late > kMostNamed) names.push_back(fmt::format("{} more", late - kMostNamed));
-  return names.empty() ? "the leader" : fmt::to_string(fmt::join(names, ", "));
+  std::string text = names.empty() ? "the leader" : fmt::to_string(fmt::join(names, ", "));
+  if (!believed_ && !refusals_.empty()) text += ".\nThe replicas say: " + refusals_.begin()->second;
+  return text;
 }
 
 }  // namespace heliostat

@@ -34,7 +34,8 @@ class ReadinessProbe : public Node {
   [[nodiscard]] const Boots& answered() const { return answered_; }
   [[nodiscard]] Boots ready() const;
   [[nodiscard]] const LogMark& committed() const { return committed_; }
-  // Names those that are not ready, with the transport's reason if it has one.
+  // Names those that are not ready, with the transport's reason if it has one. If no leader has answered, it
+  // adds what the replicas wait for.
   [[nodiscard]] std::string laggards(const Transport& transport) const;
 
  private:
@@ -68,7 +69,8 @@ class ReadinessProbe : public Node {
   LogPosition trial_;  // The entry that a leader has logged for that.
   LogMark committed_;
   Boots answered_;
-  std::set<NodeId> hung_;  // Replicas whose disks do not finish their writes.
+  std::set<NodeId> hung_;                   // Replicas whose disks do not finish their writes.
+  std::map<NodeId, std::string> refusals_;  // Why each replica takes no request, if it gave a reason.
   // By the leader of the best standing that has answered.
   std::optional<Standing> believed_;
   std::set<NodeId> members_;
