@@ -1,5 +1,113 @@
 # Where the live loop's time goes
 
+The newest table comes first.
+
+## At `a39674ff`, against `a6789b72`
+
+The job is to keep circuits pointed at traffic, at 4,096 ToRs and 64 spines. It ran on one virtual machine of 32 AMD EPYC cores that ran nothing else, so processes stand for machines, and the ToRs and optics are emulated.
+Each commit was built with `scripts/build` and used its own `bench/phases.py`. The two took turns, the older always first, on the fresh seeds 86201, 86202 and 86203, with no warm-up:
+
+    bench/phases.py record FOLDER --workloads WORKLOAD --runs 1 --seed SEED
+    bench/phases.py report FOLDER --workloads WORKLOAD
+
+Each trace of 3 s was played plainly, for parts 1, 2 and 4, and again under `perf`, for part 3. The report's parts were computed side by side, and only a digest of them was kept. **The hypervisor withheld up to 8.5% of the machine** from a plain run.
+Three figures with commas are the three seeds, in order. Figures are of `a39674ff`, except in the rows marked *before*. Terms are counted [as for the older table](#how-it-was-counted).
+
+| | `drift`: single needs | `shift`: bursts of 24,500 | `squeeze`: bursts of 9,000, amid single needs |
+|---|---|---|---|
+| **1. Retarget time, ms** | | | |
+| The limit (derived below) | 10.3 | 11.3 for a whole burst | 10.8 for a whole burst |
+| p50 | 11.27, 11.43, 11.38 | 14.79, 15.11, 15.33 | 11.75, 13.05, 12.35 |
+| *Before* | 11.35, 11.45, 11.42 | 15.93, 16.75, 16.71 | 11.88, 13.19, 12.10 |
+| p99 | **12.56, 13.57, 13.20** | **18.39, 21.10, 19.84** | **17.86, 23.23, 20.55** |
+| *Before* | 12.24, 13.28, 12.89 | 19.58, 20.08, 20.94 | 19.88, 25.54, 21.56 |
+| The slowest need | 23.7, 22.6, 23.6 | 18.7, 24.7, 25.4 | 57.4, 43.1, 43.6 |
+| *Before* | 25.8, 23.8, 25.6 | 20.0, 22.2, 22.8 | 40.1, 59.2, 44.5 |
+| A whole burst: the median | | 18.2, 20.0, 19.5, of 8, 10, 8 bursts | 30.9, 35.2, 32.6, of 10, 11, 10 bursts |
+| *Before* | | 18.9, 20.2, 20.6 | 33.0, 38.4, 34.1 |
+| Needs never met, at either commit | None, of 235,000 a run | None, of 196,000 to 245,000 | None, of 435,000 to 444,000 |
+| Share of the machine withheld, % | 0.1, 3.5, 1.7 | 0.1, 0.5, 0.4 | 0.3, 8.5, 4.6 |
+| *Before* | 0.1, 0.4, 0.9 | 0.1, 0.1, 0.3 | 0.7, 7.4, 2.0 |
+| **2. Phases: half / 90% / last, ms since the need began** | Over all needs | Medians over the bursts | Medians over the bursts |
+| Reported and planned: needs | 0.8 / 1.1 / 13.3, 0.9 / 1.4 / 12.3, 0.9 / 1.3 / 13.2 | 3.2 / 4.5 / 5.8, 3.4 / 4.9 / 7.5, 3.7 / 5.3 / 6.2 | 3.1 / 5.7 / 19.2, 3.2 / 5.9 / 21.9, 3.3 / 5.9 / 19.7 |
+| *Before* | 0.9 / 1.3 / 15.3, 1.0 / 1.4 / 13.3, 1.0 / 1.3 / 15.2 | 4.4 / 6.3 / 6.6, 4.6 / 7.0 / 7.4, 4.8 / 6.8 / 7.8 | 4.7 / 7.8 / 21.5, 5.0 / 8.3 / 25.7, 4.9 / 8.1 / 22.1 |
+| The same: hosts, third seed | | 5.9 / 6.2 / 6.2 | 17.7 / 19.7 / 19.7 |
+| The same: switches, third seed | | 6.2 / 6.2 / 6.2 | 17.4 / 19.2 / 19.7 |
+| Committed, moved and lit: needs | 11.3 / 11.6 / 23.7, 11.4 / 12.0 / 22.6, 11.4 / 11.9 / 23.6 | 14.9 / 16.8 / 18.2, 15.1 / 18.0 / 20.0, 15.3 / 18.5 / 19.5 | 14.2 / 16.9 / 30.9, 16.8 / 20.9 / 35.2, 15.5 / 18.1 / 32.6 |
+| *Before* | 11.4 / 11.7 / 25.8, 11.5 / 12.0 / 23.8, 11.4 / 11.9 / 25.6 | 15.9 / 18.2 / 18.9, 16.7 / 18.8 / 20.2, 16.6 / 19.3 / 20.6 | 16.3 / 19.3 / 33.0, 18.8 / 23.7 / 38.4, 17.5 / 20.3 / 34.1 |
+| The same: hosts, third seed | | 19.1 / 19.5 / 19.5 | 29.9 / 32.6 / 32.6 |
+| The same: switches, third seed | | 19.1 / 19.4 / 19.5 | 29.5 / 31.8 / 32.6 |
+| The long tail until lit: needs | 12.1, 10.6, 11.7 | 1.4, 2.3, 1.0 | **13.9, 14.7, 14.2** |
+| *[Each hop's](../docs/internals/results.md#where-the-time-goes) length for a need at p99 (and typically, on the third seed)* | | | |
+| `meter` | 0.41, 0.52, 0.50 (0.07) | 0.10, 0.03, 0.12 (0.06) | 0.17, 0.52, 0.12 (0.10) |
+| `report` | 0.20, 0.29, 0.42 (0.08) | 0.34, 0.28, 0.42 (0.37) | 0.66, 1.32, 1.01 (0.15) |
+| `queue` | 0.45, 0.59, 0.60 (0.28) | **3.52, 9.19, 4.01** (1.94) | **3.23, 2.47, 5.50** (0.39) |
+| *Before* | 0.68, 0.72, 0.68 (0.33) | 4.34, 5.23, 5.36 (3.02) | 5.50, 4.63, 5.93 (0.49) |
+| `plan` | 0.13, 0.39, 0.31 (0.13) | 0.08, 0.20, 0.59 (0.87) | 1.57, 2.88, 1.19 (0.27) |
+| `prepare`, if both ports are free | 0.24, 0.39, 0.36 (0.23) | 0, 0, 0 (0.44) | 0.03, 0.03, 0 (0.29) |
+| Or else `commit` | 0.09, 0.11, 0.11 (0.81) | **2.95, 0.87, 2.32** (2.02) | 1.15, 3.99, 1.57 (1.39) |
+| And `command` | 0.03, 0.02, 0.04 (0.20) | 0.55, 0.13, 0.51 (0.40) | 0.22, 0.71, 0.34 (0.25) |
+| `release` | 0.02, 0.01, 0.02 (0) | 0.26, 0.01, 1.09 (0.04) | 0.05, 0.09, 0.04 (0.01) |
+| `dark` | 10.09, 10.25, 10.16 (10.05) | 10.14, 10.05, 10.08 (10.05) | 10.08, 10.23, 10.21 (10.07) |
+| `confirm` | 0.58, 0.66, 0.30 (0.12) | 0.17, 0.08, 0.27 (0.29) | 0.26, 0.55, 0.25 (0.16) |
+| **3. Computing / sending / on disk / waiting, % of a thread's time. What it waited for is of the third seed** | Throughout | Until 90% of a burst is lit | Until 90% of a burst is lit |
+| The leader's loop | 48 / 34 / 0 / 17, 51 / 33 / 0 / 15, 48 / 36 / 0 / 15 (core 10, input 5) | 51 / 10 / 1 / 39, 44 / 10 / 0 / 46, 55 / 12 / 0 / 33 (input 19, core 11, timer 3) | 69 / 18 / 0 / 13, 71 / 19 / 0 / 10, 67 / 26 / 0 / 7 (core 4, input 2, timer 1) |
+| Its planner, whose spinning counts as computing | 96 / 1 / 0 / 2, 96 / 0 / 0 / 3, 93 / 0 / 0 / 6 (loop 5, core 1) | 65 / 2 / 0 / 33, 66 / 2 / 0 / 32, 69 / 1 / 0 / 30 (loop 22, core 8) | 93 / 0 / 0 / 7, 99 / 0 / 0 / 0, 97 / 0 / 0 / 3 (loop 3) |
+| Its planner's computing, only until 90% is planned | | 87, 85, 78 | 87, 99, 95 |
+| A host's agent, third seed | 26 / 6 / 0 / 68 (timer 44, core 19, input 5) | 42 / 2 / 0 / 55 (core 27, input 17, timer 11) | 41 / 5 / 0 / 53 (timer 28, core 24, input 1) |
+| A follower's loop, likewise | 24 / 2 / 0 / 73 (input 57, core 16) | 30 / 1 / 0 / 68 (input 44, timer 15, core 9) | 44 / 2 / 1 / 54 (input 26, core 20, timer 8) |
+| A replica's log, likewise | 4 / 2 / 50 / 44 (core 30, loop 14) | 2 / 0 / 21 / 78 (loop 68, core 10) | 3 / 1 / 44 / 51 (loop 26, core 25) |
+| A switch, likewise | 16 / 4 / 0 / 80 (timer 44, input 18, core 18) | 27 / 3 / 0 / 71 (input 37, core 19, timer 15) | 29 / 4 / 0 / 67 (timer 31, core 29, input 7) |
+| p99 under `perf`, ms | 12.53, 13.25, 14.66 | 19.48, 25.86, 21.46 | 24.02, 19.87, 23.80 |
+| *Before* | 12.65, 13.10, 14.41 | 20.78, 23.41, 24.58 | 21.88, 31.15, 35.72 |
+| **4. Why the last were last** | The slowest 1%, against all | A burst's last 10%, against the rest | Likewise |
+| Waiting for others: mean ms until planned | 2.4, 2.7, 2.7 against 0.9, 1.0, 1.0 | 4.5, 5.4, 5.6 against 3.0, 3.4, 3.5 | 6.1, 6.6, 6.8 against 3.0, 3.8, 3.6; and 19.3, 21.8, 20.7 for the very last |
+| More work: % of needs that evict, and so wait for the commit | 2, 4, 3 against under 0.5 | **93, 88, 93 against 30, 31, 30** | **95, 94, 95 against 42, 45, 43** |
+| More work: needs of the last host, and of the last switch, over the mean | | 0.98 to 1.02, and 0.93 to 1.07 | 1.00, and 0.94 to 1.02 |
+| A slower machine | Not examined | No host or switch was last in over 3 bursts of a run | Likewise |
+| A fault | None was injected, and no leader changed | Likewise | Likewise |
+
+**The limit** is the older table's sum, with the parts measured again beside the runs of `a39674ff`. A hop to a peer that polls took 0.006, 0.011 and 0.008 ms, and a sync of 150 kB took 0.18, 0.28 and 0.25.
+With the medians, a single need takes 10.25 + 3 × 0.008 = 10.3. A burst takes 10.25 + 5 × 0.008 + 0.25, and 30 ns to place each need: 11.3 for `shift` and 10.8 for `squeeze`.
+So p99 is 1.2 to 1.3 times the limit on `drift`. A whole burst is 1.6 to 1.8 times it on `shift`, and **2.9 to 3.3 times on `squeeze`, which misses the aim of twice**.
+
+### What changed
+
+**Bursts are planned sooner.** From `a6789b72`, the time until 90% of a burst is planned fell by 1.5 to 2.0 ms on `shift`, and by 2.1 to 2.5 on `squeeze`. That is what [taking peaks off the hot path](peaks-off-the-hot-path.md) aimed at, but the commits between were not timed one by one.
+The p99 of `squeeze` fell by 1.0 to 2.3 ms. That of `shift` fell by 1.2 and 1.1 on two seeds, and **rose by 1.0** on the second, where a need at p99 spent 9.2 ms in `queue`. On every seed, the last needs of `shift` gained less than the 90% did.
+
+**The p99 of `drift` is 0.3 ms slower in all three pairs,** while its p50 is a little faster. These are the differences, `a39674ff` less `a6789b72`, in ms. The hops left out moved by 0.04 at most.
+
+| Seed | p50 | p99 | `meter` | `report` | `queue` | `plan` | `prepare` | `dark` | `confirm` | p99 under `perf` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 86201 | -0.08 | +0.32 | **+0.28** | +0.07 | -0.23 | -0.05 | -0.08 | 0 | **+0.40** | -0.12 |
+| 86202 | -0.02 | +0.29 | +0.06 | +0.03 | -0.13 | +0.15 | +0.06 | +0.15 | +0.03 | +0.15 |
+| 86203 | -0.04 | +0.31 | +0.11 | +0.12 | -0.08 | +0.03 | +0.05 | +0.01 | +0.01 | +0.25 |
+
+`meter`, `report` and `confirm` grew in every pair, and `queue` shrank. In the first pair, the only one with almost nothing withheld, the loss is in `meter` and `confirm`, which both end at a host. So the hosts' agents are the place to look first, and not the wait for the planner.
+That is a lead, and no cause. In the other two pairs more of the machine was withheld from the newer commit, which could explain them. The older commit's own p99 spans 1.0 ms, and under `perf` the first pair went the other way.
+But [two](peaks-off-the-hot-path.md) [earlier](first-timings-of-0.9.0.md) series leaned the same way.
+
+**Since the older table,** the middle p99 went from 17.1 to 13.2 ms on `drift`, from 28.9 to 19.8 on `shift`, and from 35.2 to 20.6 on `squeeze`. That machine was shared with other programs, so this is no measure of the code.
+The tail of `squeeze` has not moved: it was 13.3 ms, and is 14. On `drift`, the planner now seems to compute for over 90% of the time, against 36%. It does at `a6789b72` too. Much of that is presumably spinning, as a typical `plan` takes 0.13 ms.
+
+### What stands in the way
+
+- **`squeeze`:** a burst's last need is planned 13.5 to 15.7 ms after the 90%, even with almost nothing withheld, and it evicts. Planning the 90% sooner left that gap as it was. It is a little over one dark time, so these needs may wait for an earlier move to end. That is a guess.
+- **`shift`:** the planner's one thread takes until 4.5 to 5.3 ms to plan 90% of a burst, where the limit allows about 1, and runs for 78 to 87% of that time. Nine in ten of the last needs then evict. A typical commit takes 1.7 to 2.0 ms, where a sync alone takes 0.25.
+- **`drift`:** the mirror is 10 ms of 11.3. At p99, no other hop takes over 0.7 ms. The leader's loop is busy for 82 to 84% of the time, and hosts wait for a core for 16 to 19% of theirs.
+
+### Not measured
+
+- Real machines, networks and optics; gNMI; faults; any other size; traces longer than 3 s.
+- The `detect` hop, which the report does not print, and the 30 ns for placing a need.
+- How much of the planner's running is work, and how much is spinning.
+- The threads without `perf`. Under it, up to 5.7% of the machine was withheld, and no need went unmet.
+- When half and 90% of the hosts had reported, or of the replicas had synced.
+- Which commit slowed `drift`, and whether the order of the two programs matters. Nor why one need of `squeeze`, outside any burst, took 57 ms on the first seed.
+
+## The older table, at `dec68873`
+
 The job is to keep circuits pointed at traffic, at 4,096 ToRs and 64 spines, with the code of `dec68873`. **It ran on one virtual machine of 32 AMD EPYC cores, so processes stand for machines:**
 8 hosts of 512 ToRs, 16 demand-aware switches and 5 replicas. They share one disk and have no network between them, and the ToRs and optics are emulated.
 
@@ -52,7 +160,7 @@ and other programs used about 15% just before the runs. So these times are worse
 | A slower machine | None but the stall below was found | Each host was last at times, but hosts 6 and 7 in 15 bursts of 29. No switch in over 5 | No host or switch was last in over 6 bursts of 26 |
 | A fault. None was injected, and no leader changed | In the second run, host 6 did not run for 120 ms | None seen | None seen. In the middle run, the leader's slowest 1% of syncs took 11 to 19 ms |
 
-## How it was counted
+### How it was counted
 
 **The limit** is a sum. The dark time of 10 ms and one counter period of 0.25 ms are settings. A hop took 0.015 ms to a peer that polls, and 0.055 to one that sleeps, on a Unix socket and with Python's own time.
 Overwriting and syncing 500 bytes took 0.12 ms, and 150 kB took 0.21. Those are medians of 500, taken just before the runs. A need with free ports takes three hops, and its sync passes in the dark: 10.25 + 3 × 0.015 = 10.3.
@@ -73,7 +181,7 @@ to give it work, which the planner does partly by spinning. It waits for a *core
 - The threads without `perf`. Under it, the typical need took from 1.2 ms less to 1.5 more, and up to 15% of the machine was withheld. Syncs of 158 and 51 ms, perhaps behind its own writes, took two runs' p99 to 126 and 77 ms. Two runs of `drift` left 370 and 13 needs unmet.
 - Why host 6 stopped, whether that stall explains all 42 unmet needs, and why `squeeze`'s last needs are planned so late.
 
-## What stands in the way
+### What stands in the way
 
 The mirror's 10 ms is most of a typical need, and `drift` is within 1.2 to 2.1 ms of its limit. In a burst, the obstacle is the planner's one thread. It computes for three quarters of the time, and takes until 6.7 ms to plan 90% of a `shift`,
 where the limit allows about 1. The needs that come last then evict, and wait for a commit of 2.4 ms where a sync alone takes 0.2. Hosts and switches mostly wait, and finish together. Every burst of `squeeze` also has a tail of 11 ms or more,
