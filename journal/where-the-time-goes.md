@@ -100,7 +100,7 @@ The tail of `squeeze` has not moved: it was 13.3 ms, and is 14. On `drift`, the 
 ### Not measured
 
 - Real machines, networks and optics; gNMI; faults; any other size; traces longer than 3 s.
-- The `detect` hop, which the report does not print, and the 30 ns for placing a need.
+- The `detect` step, which the digest left out, and the 30 ns for placing a need.
 - How much of the planner's running is work, and how much is spinning.
 - The threads without `perf`. Under it, up to 5.7% of the machine was withheld, and no need went unmet.
 - When half and 90% of the hosts had reported, or of the replicas had synced.
