@@ -67,3 +67,12 @@ the virtual network, which was being changed just then. But the dead hosts' conn
 
 **One `shift` at 209 ms.** In its first burst, the 9,000 needs that had to evict were lit 180 ms late, on ports that had been emptied by then. It happened once in some fifteen runs, and not in six rehearsals. The planner then forgot a blocked need after 2.6 ms,
 while the rows of a burst came over 5 to 12. It now keeps them through a burst, and the three runs on 1,000 machines showed no such wait, which is too few to prove the cause.
+
+## Before `bench/machines` runs on about 160 machines
+
+The question for that run: with gateways divided and links nearly silent at rest, which machine in the middle now sets p99, and how far is that from the bare loop on the same machines?
+
+- 165 machines give 75 hosts and 13 gateways, or 118 hosts with `--control-only`. The first needs 8 cores for the recorder, five need 6, about 41 need 3, and the rest one.
+- Four programs, three cases and three runs are 36 turns of 33 s, or 20 minutes. A turn cannot be played again on the same machines without preparing anew.
+- The recorder's results are 35 to 50 MB, and the bare loop's are on the first replica's machine. Fetch each of those by itself.
+- The tool has run only on namespaces: never on over 24 machines, with gateways, or with real lost time.

@@ -1,0 +1,31 @@
+# What broke when eight changes met
+
+Eight parts changed at once on one machine of 32 cores: the transport, the collectors, the planner, gRPC, the leader's core, forced resumes, the link model and the checks.
+The machine's load stayed near 100, so each author ran only the tests near the change. This is what the whole CI then found, at `046ca2e4` and after.
+
+| Failure | Cause | What was done |
+|---|---|---|
+| Two files did not compile | A shadowed name and a missing include. The authors built in unity batches, which hide both | Mended. A syntax-only pass over the changed files found them in five minutes |
+| Fault seed 3951 | An old bug, which new timing reached | [4182](bugs/4182-a-forced-change-takes-the-fibre-of-another.md) is fixed |
+| An expected failure passed | Shared heartbeats, probably | [3109](bugs/3109-some-circuits-replay-microseconds-off.md) must now pass in the full engine |
+| A paused host's drops came 250 ms later | Silence no longer writes bytes off | The test expects them then |
+| The engines agreed on 16 mixes of 20, not 17 | A shift of 2 µs | [The test](fast-engine.md#the-test-of-agreement-counted-luck) now averages six starts. A reviewer found that weaker for single runs, and stricter for bias |
+| Pacing at 1,000 machines | Gateways were divided | 4101 is fixed |
+| A starved `cluster wait` printed nothing | A second survey after its timeout | 4323 is fixed |
+| Three pages of the manual failed on two cores | Clusters of 75 processes, at a load of 170 | The file has eight cores, as before. It was not tried on two quiet ones |
+
+Most of those tests were far from the change that broke them. So the nearby tests are a poor guide for a change to timing or to the transport.
+
+## Wrong guesses
+
+- **That 4323 was load.** It failed beside three failures that were, and its job had used 4 s of processor in 74. On quiet cores it failed in two runs of three. A live failure needs one quiet run before it is put down to load.
+- **That smaller units were a safe change.** Batches of 20 files made g++ 12 inline differently under the thread sanitizer, and warn falsely of a use after free. That cost a run of CI.
+- **That the disk was large enough.** Twelve build folders and three of CI's filled 80 GB. A fault seed then failed with "bad access to std::expected", which was only a file that could not be written.
+
+## Sharing the processors
+
+| Tried | Result |
+|---|---|
+| Unity batches of ten, for work in progress | Everything builds in 3,900 processor seconds, against 13,100 file by file at a similar load |
+| Set moments at which the machine is cleared for timings | The one that was held idled it for six minutes, while long tests drained, and was still noisy. The others were given up for a second machine |
+| clang-tidy before each merge | It seldom finished. `performance-unnecessary-value-param` searches the whole unit for each parameter, so `control/controller` as one unit took over ten minutes. Lint now reads 20 files at a time |
