@@ -68,6 +68,22 @@ The optimised fuzz targets went from 23 s of user time to 7, with the same round
 Each tries the seed that last caught it, from `last_seeds.json`, before it searches from seed 1. A change to the product can make that seed useless, which costs one run.
 Their four live runs moved to the live jobs: they had run beside compilers.
 
-## Not measured
+## The whole, timed
 
-The whole was not timed when this was written. By the jobs' costs I expect about 16 minutes without clocks and 8 with them. The offline jobs' times in `seconds.toml` are guesses, and each run prints the true ones.
+The estimate was 16 minutes without clocks, and 8 with them. It was wrong: the checks without clocks cost about 47,000 processor seconds from a cold cache, which is 25 minutes of 32 cores by itself.
+A cold run was stopped after 37 minutes, on a shared machine, with those checks unfinished. With the ordinary build cached, they took 22 minutes at `43b49d43`.
+
+| Job | Processor seconds | Seconds |
+|---|---|---|
+| The ordinary build, cold | 13,100 | 809 |
+| Lint | 9,500 | 1,258 |
+| The address sanitizer's build, in units of 20 files; of whole folders | 5,800; 8,200 | 518; 1,911 |
+| Its simulation tests | 4,300 | 636 |
+| 5,000 seeds | 3,100 | 337 |
+| Mutants | 2,500 | 297 |
+| The thread sanitizer's build | 1,900 | 180 |
+| The debug check | 1,300 | 1,001 |
+
+For the last three of those 22 minutes, the machine waited for one or two processes. One unit of `src/experiment/fast` takes clang-tidy about ten minutes, even with 20 files. The debug check's link is one thread for most of its time.
+The compiler cache did not serve the sanitized builds in a new folder, probably because a unit names its sources by their whole paths.
+To reach 25 minutes, each file must compile and lint in about half the time. The message variant is the first thing to try.
