@@ -15,17 +15,17 @@ template <class... Types>
 constexpr std::uint64_t kinds_among() {
   return []<std::size_t... kKind>(std::index_sequence<kKind...>) {
     const auto listed = []<class Kind>(Kind* /*tag*/) { return (std::is_same_v<Kind, Types> || ...); };
-    return (
-        (std::uint64_t{listed(static_cast<std::variant_alternative_t<kKind, Message>*>(nullptr))} << kKind) |
-        ...);
-  }(std::make_index_sequence<std::variant_size_v<Message>>());
+    return ((std::uint64_t{listed(static_cast<std::variant_alternative_t<kKind, MessageBody>*>(nullptr))}
+             << kKind) |
+            ...);
+  }(std::make_index_sequence<std::variant_size_v<MessageBody>>());
 }
 
 bool is_bulk_kind(std::size_t kind) {
   constexpr std::uint64_t kBulk = kinds_among<Frames, LinkBeat, IngressRequest, IngressReply, OperatorRequest,
                                               OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
                                               NoticeSync, ReadDemand, DemandView, ReadCounters, CounterLog>();
-  return kind < std::variant_size_v<Message> && ((kBulk >> kind) & 1U) != 0;
+  return kind < std::variant_size_v<MessageBody> && ((kBulk >> kind) & 1U) != 0;
 }
 
 }  // namespace

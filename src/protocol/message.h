@@ -20,12 +20,38 @@
 
 namespace heliostat {
 
-// The position of an alternative is its number on the wire.
-using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
-                             SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
-                             OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
-                             SwitchPrepare, NoticeSync, Frames, DeviceFault, PortFault, Echo, ReadDemand,
-                             DemandView, ReadCounters, CounterLog, RevocationsStored, SwitchRest, LinkBeat>;
+template <class T, class Variant>
+inline constexpr bool kIsAlternative = false;
+template <class T, class... Alternatives>
+inline constexpr bool kIsAlternative<T, std::variant<Alternatives...>> =
+    (std::is_same_v<T, Alternatives> || ...);
+
+// The position of an alternative is its number on the wire. message_kinds.cpp must name each too.
+using MessageBody =
+    std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
+                 SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
+                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames,
+                 DeviceFault, PortFault, Echo, ReadDemand, DemandView, ReadCounters, CounterLog,
+                 RevocationsStored, SwitchRest, LinkBeat>;
+
+template <class T>
+concept MessageKind = kIsAlternative<T, MessageBody>;
+
+// Use it as that variant. It is a class only so that its constructors and destructor are compiled once.
+// Inline, any of them would instantiate those of all messages, which takes seconds in each source file.
+class Message : public MessageBody {
+ public:
+  Message();
+  template <MessageKind Body>
+  Message(Body&& body) noexcept;  // NOLINT(bugprone-forwarding-reference-overload): it takes rvalues only.
+  template <MessageKind Body>
+  Message(const Body& body) : Message(Body(body)) {}
+  Message(const Message& other);
+  Message(Message&& other) noexcept;
+  Message& operator=(const Message& other);
+  Message& operator=(Message&& other) noexcept;
+  ~Message();
+};
 
 inline constexpr std::uint32_t kWireVersion = 11;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

@@ -18,6 +18,8 @@ Outages outages_without(const Site& site, std::span<const NodeId> down, const Br
 
 }  // namespace
 
+void Outbox::send(NodeId to, Message message) { messages.push_back({to, std::move(message)}); }
+
 Rate Site::speed_of(NodeId node) const {
   if (node.role == Role::kTor) return fabric.all_links() * std::ssize(layout.tors_of(HostId(node.index)));
   const bool packet = fabric.kind_of(SpineId(node.index)) == SpineKind::kPacket;

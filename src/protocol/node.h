@@ -34,7 +34,7 @@ struct Outbox {
   // Each replaces its part of Boot::kept. The messages do not wait for that: see Node::kept().
   KeptChanges keep;
 
-  void send(NodeId to, Message message) { messages.push_back({to, std::move(message)}); }
+  void send(NodeId to, Message message);
   // Call before work that nobody waits for. A live process then starts the disk operations, replaces the
   // memo, and writes the control messages in their order. It calls nothing of the node's.
   void flush() const {

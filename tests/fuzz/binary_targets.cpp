@@ -17,14 +17,15 @@ const Fabric kFabric{
     .tors = 4, .statics = {.spines = 1}, .rotors = {.spines = 0}, .demand_aware = {.spines = 2}};
 constexpr IdLimits kLimits{.tors = 4, .spines = 3, .hosts = 4};
 
-// The seeds are those of some arbitrary values of T that `run` accepts.
-template <class T>
+// The seeds are those of some arbitrary values of T that `run` accepts. `Made` is T, or the base that holds
+// its value.
+template <class T, class Made = T>
 FuzzTarget target_of(std::string name, auto to_bytes, bool (*run)(std::string_view)) {
   FuzzTarget target{.name = std::move(name), .run = run};
   Random random(1);
   for (int tries = 0; tries < 50'000 && target.seeds.size() < 200; ++tries) {
     T value{};
-    make_arbitrary(value, random);
+    make_arbitrary<Made>(value, random);
     if (std::string bytes = to_bytes(value); run(bytes)) target.seeds.push_back(std::move(bytes));
   }
   return target;
@@ -174,7 +175,7 @@ bool run_notice_session(std::string_view bytes) {
 }  // namespace
 
 std::vector<FuzzTarget> binary_targets() {
-  return {target_of<Message>("wire", message_bytes, run_message),
+  return {target_of<Message, MessageBody>("wire", message_bytes, run_message),
           target_of<Reports>("packed_reports", packed_bytes, run_packed),
           target_of<std::array<NoticeStep, 3>>("notice_messages", notice_session_bytes, run_notice_session),
           target_of<Records>("raft_files", disk_bytes, run_disk),
