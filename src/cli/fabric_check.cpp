@@ -53,8 +53,7 @@ void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vect
         {"cycle_ns", found.rotor_cycle.count()},
         {"mbps", found.rotor_rate.value},
         {"waiting_bytes", found.rotor_waiting.value}}},
-      {"packet",
-       {{"mbps", fabric.packet.speed.value}, {"core_share_mbps", fabric.packet.core_share().value}}},
+      {"packet", {{"mbps", fabric.packet.speed.value}, {"core_share_mbps", fabric.core_share().value}}},
       {"demand_aware",
        {{"duplex", fabric.demand_aware.duplex},
         {"devices", equipment.devices},
@@ -104,7 +103,7 @@ void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vect
   if (found.equipment.devices > 0) print_equipment(fabric, found.equipment);
   if (const PacketNetwork& packet = fabric.packet; packet.exists()) {
     fmt::print("{:<12}  {} Gb/s a ToR each way, and {} when all send\n", "packet",
-               in_unit(packet.speed.value, gbps(1).value), in_unit(packet.core_share().value, gbps(1).value));
+               in_unit(packet.speed.value, gbps(1).value), in_unit(fabric.core_share().value, gbps(1).value));
   }
   if (found.cost.price) fmt::print("{:<12}  {:.0f}\n", "price", *found.cost.price);
   if (found.cost.watts) fmt::print("{:<12}  {:.1f} kW\n", "power", *found.cost.watts / 1000);

@@ -27,6 +27,9 @@ Cabling::Cabling(const Fabric& fabric)
     : first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
       duplex_(fabric.demand_aware.duplex),
       parts_(fabric.demand_aware.spines) {
+  if (!fabric.all_ports_cabled()) {
+    for (const TorId tor : id_range<TorId>(0, fabric.tors)) ports_.push_back(fabric.demand_aware_ports(tor));
+  }
   if (fabric.demand_aware.needs_cabling(fabric.tors)) {
     ends_.resize(fabric.tors * parts_.size());
     rows_.resize(ends_.size());
@@ -58,6 +61,8 @@ void Cabling::add_spine(SpineId spine, std::span<const Fibre> fibres) {
   own = {{}, {entries.begin(), entries.end()}, {exits.begin(), exits.end()}, bundle_count()};
   std::ranges::set_union(entries, exits, std::back_inserter(own.devices));
 
+  for (const TorId tor : ports_.ids())
+    rows_[place(spine, tor)] = static_cast<std::uint32_t>(own.first_bundle);
   std::vector<InnerFibre> inner;
   for (const auto& [_, from, to] : fibres) {
     if (from.is_tor()) {
@@ -116,11 +121,13 @@ Cabling::Ends Cabling::ends(BundleId bundle) const {
 }
 
 bool Cabling::needs(SpineId spine, SwitchPort port, DeviceId device) const {
+  if (!has_port(spine, port.tor)) return false;
   return ((duplex_ || !port.receives) && entry(spine, port.tor).device == device) ||
          ((duplex_ || port.receives) && exit(spine, port.tor).device == device);
 }
 
 bool Cabling::joins(SpineId spine, TorId src, TorId dst) const {
+  if (!has_port(spine, src) || !has_port(spine, dst)) return false;
   const BundleId there = bundle(spine, src, dst);
   if (!duplex_) return capacity(there) > 0;
   const BundleId back = bundle(spine, dst, src);

@@ -57,7 +57,12 @@ class Cabling {
   // The same for a number that an operator has given.
   [[nodiscard]] Result<std::pair<SpineId, DeviceId>> find_device(std::int64_t number) const;
 
-  // The input that takes a ToR's light, and the output that gives it light.
+  // A ToR's class may leave it without a port on some spines, whether or not the cabling is plain.
+  [[nodiscard]] bool has_port(SpineId spine, TorId tor) const {
+    return ports_.empty() || ports_[tor].has(spine.value - first_spine_);
+  }
+  [[nodiscard]] bool has_all_ports() const { return ports_.empty(); }
+  // The input that takes a ToR's light, and the output that gives it light. It must have a port there.
   [[nodiscard]] DevicePort entry(SpineId spine, TorId src) const;
   [[nodiscard]] DevicePort exit(SpineId spine, TorId dst) const;
 
@@ -66,6 +71,7 @@ class Cabling {
     const Part& own = part(spine);
     return id_range<BundleId>(own.first_bundle, own.first_bundle + own.entries.size() * own.exits.size());
   }
+  // If either ToR lacks a port there, this is some bundle of the spine, and says nothing about the pair.
   [[nodiscard]] BundleId bundle(SpineId spine, TorId src, TorId dst) const {
     if (plain()) return BundleId(spine.value - first_spine_);
     return BundleId(rows_[place(spine, src)] + columns_[place(spine, dst)]);
@@ -111,6 +117,7 @@ class Cabling {
   std::size_t first_spine_;
   bool duplex_;
   std::vector<Part> parts_;
+  IdVector<TorId, PortSet> ports_;  // Empty if every ToR has them all.
   std::size_t device_count_ = 0;
   IdVector<DeviceId, std::optional<SpineId>> spines_of_devices_;
   std::vector<TorEnds> ends_;  // These three are by place(), and empty for a plain cabling.

@@ -12,6 +12,7 @@
 #include "base/enum_names.h"
 #include "base/id_limits.h"
 #include "base/units.h"
+#include "fabric/settings/classes.h"
 #include "fabric/settings/consensus.h"
 #include "fabric/settings/control.h"
 #include "fabric/settings/cost.h"
@@ -49,6 +50,7 @@ struct Fabric {
   RehearsalSettings rehearsal;
   CostSettings cost;
   std::vector<TorRange> absent;  // Cabled, but not installed when the cluster first starts. Sorted.
+  RackClasses classes;
 
   static void keys(auto& self, auto& key) {
     key("tors", self.tors, 2, kMaxTors, "Number of ToRs");
@@ -88,16 +90,68 @@ struct Fabric {
     return (demand_aware.overlapping_moves ? 1 : 2) * demand_aware.longest_dark() + kControlDelay;
   }
 
-  // Whether a ToR's servers take all that its downlinks can bring.
-  [[nodiscard]] bool servers_keep_up() const { return servers >= all_links(); }
-  // A ToR's links each way, at their full speed.
-  [[nodiscard]] Rate all_links() const {
-    return link * static_cast<std::int64_t>(spine_count()) + packet.speed;
+  // The demand-aware spines that a ToR is cabled to, both to send and to receive. There may be none.
+  [[nodiscard]] PortSet demand_aware_ports(TorId tor) const { return demand_aware_ports(classes.of(tor)); }
+  [[nodiscard]] PortSet demand_aware_ports(const RackClass& racks) const {
+    return racks.ports ? *racks.ports : PortSet::below(demand_aware.spines);
   }
-  // What a ToR can send, or be sent, with no circuit.
-  [[nodiscard]] Rate fallback_rate() const {
+  [[nodiscard]] std::int64_t demand_aware_port_count(const RackClass& racks) const {
+    return racks.ports ? racks.ports->size() : static_cast<std::int64_t>(demand_aware.spines);
+  }
+  // Every ToR has a port on each spine of the other kinds.
+  [[nodiscard]] bool has_port(SpineId spine, TorId tor) const {
+    const std::optional<PortSet>& ports = classes.of(tor).ports;
+    return !ports || kind_of(spine) != SpineKind::kDemandAware ||
+           ports->has(spine.value - first_spine(SpineKind::kDemandAware));
+  }
+  [[nodiscard]] bool all_ports_cabled() const {
+    return std::ranges::all_of(classes.all(), [&](const RackClass& racks) {
+      return std::cmp_equal(demand_aware_port_count(racks), demand_aware.spines);
+    });
+  }
+
+  // A circuit runs at the speed of its slower end, which is never below `link`.
+  [[nodiscard]] Rate circuit_rate(TorId src, TorId dst) const {
+    return std::min(circuit_rate(src), circuit_rate(dst));
+  }
+  [[nodiscard]] Rate circuit_rate(TorId tor) const { return circuit_rate(classes.of(tor)); }
+  [[nodiscard]] Rate circuit_rate(const RackClass& racks) const { return racks.circuit.value_or(link); }
+  [[nodiscard]] Rate fastest_circuit() const {
+    return most_of_any_rack([&](const RackClass& racks) { return circuit_rate(racks); });
+  }
+
+  // A ToR's speed into the packet network, and out of it. `packet.speed` holds only for unlisted racks.
+  [[nodiscard]] Rate packet_speed(TorId tor) const { return packet_speed(classes.of(tor)); }
+  [[nodiscard]] Rate packet_speed(const RackClass& racks) const {
+    return racks.packet.value_or(packet.speed);
+  }
+  [[nodiscard]] Rate fastest_packet_speed() const {
+    return most_of_any_rack([&](const RackClass& racks) { return packet_speed(racks); });
+  }
+  // What that network's core carries in all.
+  [[nodiscard]] Rate packet_core() const {
+    return sum_over_racks([&](const RackClass& racks) { return packet.core_for(packet_speed(racks)); });
+  }
+  // The core is shared evenly, so each ToR is sure of this much, as far as its own link allows.
+  [[nodiscard]] Rate core_share() const { return packet_core() / static_cast<std::int64_t>(tors); }
+
+  // Whether every ToR's servers take all that its downlinks can bring.
+  [[nodiscard]] bool servers_keep_up() const { return servers >= all_links(); }
+  // A ToR's links each way, at their full speed. With no argument, the most that any ToR has.
+  [[nodiscard]] Rate all_links(TorId tor) const { return all_links(classes.of(tor)); }
+  [[nodiscard]] Rate all_links(const RackClass& racks) const {
+    return link * static_cast<std::int64_t>(statics.spines + rotors.spines) +
+           circuit_rate(racks) * demand_aware_port_count(racks) + packet_speed(racks);
+  }
+  [[nodiscard]] Rate all_links() const {
+    return most_of_any_rack([&](const RackClass& racks) { return all_links(racks); });
+  }
+  // What a ToR can send, or be sent, with no circuit. With no argument, the most that any ToR can.
+  [[nodiscard]] Rate fallback_rate(TorId tor) const { return static_and_rotor_rate() + packet_speed(tor); }
+  [[nodiscard]] Rate fallback_rate() const { return static_and_rotor_rate() + fastest_packet_speed(); }
+  [[nodiscard]] Rate static_and_rotor_rate() const {
     return rotor_link() * static_cast<std::int64_t>(rotors.spines) +
-           link * static_cast<std::int64_t>(statics.spines) + packet.speed;
+           link * static_cast<std::int64_t>(statics.spines);
   }
   // A relay needs some other path to fall back on when it loses a circuit.
   [[nodiscard]] bool relays_over_circuits() const {
@@ -126,6 +180,21 @@ struct Fabric {
     if (spine.value < statics.spines) return SpineKind::kStatic;
     if (spine.value < statics.spines + rotors.spines) return SpineKind::kRotor;
     return spine.value < spine_count() ? SpineKind::kDemandAware : SpineKind::kPacket;
+  }
+
+  // Both take a function from a RackClass to the Rate of one of its racks.
+  [[nodiscard]] Rate most_of_any_rack(const auto& rate_of) const {
+    Rate most;
+    classes.for_each(tors,
+                     [&](const RackClass& racks, std::size_t) { most = std::max(most, rate_of(racks)); });
+    return most;
+  }
+  [[nodiscard]] Rate sum_over_racks(const auto& rate_of) const {
+    Rate sum;
+    classes.for_each(tors, [&](const RackClass& racks, std::size_t count) {
+      sum += rate_of(racks) * static_cast<std::int64_t>(count);
+    });
+    return sum;
   }
 };
 

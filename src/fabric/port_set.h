@@ -20,6 +20,12 @@ struct PortSet {
     ports.set(port, true);
     return ports;
   }
+  static constexpr PortSet below(std::size_t end) {
+    PortSet ports;
+    for (std::size_t index = 0; index < end / kBits; ++index) ports.words[index] = ~std::uint64_t{0};
+    if (end % kBits != 0) ports.words[end / kBits] = (std::uint64_t{1} << (end % kBits)) - 1;
+    return ports;
+  }
 
   [[nodiscard]] constexpr bool has(std::size_t port) const {
     return ((words[port / kBits] >> (port % kBits)) & 1) != 0;

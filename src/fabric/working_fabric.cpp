@@ -3,7 +3,10 @@
 namespace heliostat {
 
 WorkingFabric::WorkingFabric(const Fabric& fabric)
-    : fabric_(fabric), port_rates_{{fabric.link, fabric.rotor_link(), Rate(), fabric.packet.speed}} {
+    : fabric_(fabric), port_rates_{{fabric.link, fabric.rotor_link(), Rate(), Rate()}} {
+  port_rates_[SpineKind::kPacket] = fabric.sum_over_racks([&](const RackClass& racks) {
+    return fabric.packet_speed(racks);
+  }) / static_cast<std::int64_t>(fabric.tors);
   set({}, {});
 }
 

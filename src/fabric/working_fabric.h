@@ -30,9 +30,11 @@ class WorkingFabric {
   [[nodiscard]] std::int64_t spines(SpineKind kind) const { return spines_[kind]; }
   // How many of those the ToR can use.
   [[nodiscard]] std::int64_t ports(SpineKind kind, TorId tor) const { return tors_[tor].ports[kind]; }
-  // What those carry each way: for a ToR that has all its ports, and for this one.
+  // What those carry each way: for an average ToR that has all its ports, and for this one.
   [[nodiscard]] Rate rate(SpineKind kind) const { return port_rates_[kind] * spines(kind); }
-  [[nodiscard]] Rate rate(SpineKind kind, TorId tor) const { return port_rates_[kind] * ports(kind, tor); }
+  [[nodiscard]] Rate rate(SpineKind kind, TorId tor) const {
+    return (kind == SpineKind::kPacket ? fabric_.packet_speed(tor) : port_rates_[kind]) * ports(kind, tor);
+  }
   // The part of some room on static and rotor links that leads to ToRs which relay. A lack stays whole.
   [[nodiscard]] Rate to_tors_in_service(Rate room) const {
     if (tors_out_.empty() || room <= Rate()) return room;

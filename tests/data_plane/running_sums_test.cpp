@@ -141,7 +141,7 @@ TEST(RunningSums, LetEachTorSendWhatTheFullSolutionOfAPacketNetworkDoes) {
         }
         all_sent += sent;
         all_expected += expected;
-        beyond_even_share += expected == offered && offered > in_mbps(fabric.packet.core_share()) ? 1 : 0;
+        beyond_even_share += expected == offered && offered > in_mbps(fabric.core_share()) ? 1 : 0;
         (expected < in_mbps(fabric.packet.speed) ? held_by_core : held_by_link) += expected < offered ? 1 : 0;
         relayed += over_others_circuits(summed.told[tor]) > 0 ? 1 : 0;
       }

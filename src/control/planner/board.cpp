@@ -21,7 +21,16 @@ Board::Board(const Fabric& fabric)
       reviews_(fabric.tors),
       watched_(2 * fabric.tors),
       unreviewed_(fabric.tors),
-      findings_{.changed = WorkList<TorId>(fabric.tors), .to_wake = WorkList<Side>(2 * fabric.tors)} {}
+      findings_{.changed = WorkList<TorId>(fabric.tors), .to_wake = WorkList<Side>(2 * fabric.tors)} {
+  // A port that is not cabled counts as one that has failed for good.
+  if (fabric.all_ports_cabled()) return;
+  for (const Side side : watched_.ids()) {
+    for (Spine spine = 0; spine < spines_; ++spine) {
+      if (!fabric.has_port(draft_.id_of(spine), tor_of(side)))
+        bar_port(conditions_.failed, {side, spine}, true);
+    }
+  }
+}
 
 void Board::inherit(Time now, const Wiring& wiring) {
   for (const TorId src : rows_.ids()) {
@@ -32,6 +41,10 @@ void Board::inherit(Time now, const Wiring& wiring) {
       ports_.set(sender(src), spine, dst, kFreed);
       ports_.set(receiver(dst), spine, src, kFreed);
       unsure_until_ = now + 2 * flight_time_;
+      for (const Side side : {sender(src), receiver(dst)}) {
+        // The log is from before the rack's class lost this spine.
+        if (!fabric_.has_port(draft_.id_of(spine), tor_of(side))) failed_ports_.insert({side, spine});
+      }
     }
   }
 }
@@ -133,6 +146,7 @@ void Board::set_stuck(TorId dst, Spine spine, bool stuck) {
 }
 
 void Board::set_failed(Port port, bool failed) {
+  if (!fabric_.has_port(draft_.id_of(port.spine), tor_of(port.side))) return;
   if (failed) {
     reported_failed_.insert(port);
     failed_ports_.insert(port);

@@ -20,7 +20,7 @@ std::int64_t mean_hops_percent(std::int64_t tors, std::int64_t degree) {
 PacketPaths::PacketPaths(const WorkingFabric& working)
     : rotors(working.rate(SpineKind::kRotor)),
       statics(working.rate(SpineKind::kStatic)),
-      core_share(working.fabric().packet.core_share() * working.spines(SpineKind::kPacket)),
+      core_share(working.fabric().core_share() * working.spines(SpineKind::kPacket)),
       direct(rotors / static_cast<std::int64_t>(working.fabric().tors - 1)),
       static_hops_percent(100 +
                           mean_hops_percent(static_cast<std::int64_t>(working.fabric().tors),

@@ -14,6 +14,12 @@ PortTable::PortTable(const Fabric& fabric)
     for (std::size_t at = 0; at < kBlockSpines; ++at) fresh.cost[at] = from + at < spines_ ? 0 : kLocked;
     blocks_.insert(blocks_.end(), sides_, fresh);
   }
+  if (fabric.all_ports_cabled()) return;
+  cabled_.resize(fabric.tors);
+  for (const TorId tor : cabled_.ids()) {
+    fabric.demand_aware_ports(tor).for_each(
+        [&](std::size_t port) { cabled_[tor] |= only(static_cast<Spine>(port)); });
+  }
 }
 
 HELIO_INNER_LOOP void PortTable::move_fibre(TorId src, Spine spine, TorId dst) {

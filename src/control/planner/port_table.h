@@ -132,6 +132,7 @@ class PortTable {
 
   // Those of `spines` that the cabling lets join the pair.
   [[nodiscard]] SpineSet joining(TorPair pair, SpineSet spines) const {
+    if (!cabled_.empty()) spines &= cabled_[pair.src] & cabled_[pair.dst];
     return bundles_ ? spines & bundles_->joining(pair) : spines;
   }
   // Whether a bundle that it needs is full, though the circuits at its ports may be what fills it.
@@ -222,6 +223,7 @@ class PortTable {
   std::size_t spines_;
   bool duplex_;
   std::unique_ptr<Bundles> bundles_;
+  IdVector<TorId, SpineSet> cabled_;  // The spines that each ToR has ports on. Empty if all have all.
   bool plain_ = !duplex_ && !bundles_;
   std::vector<Block> blocks_;  // The first sixteen spines of every side, then the next.
 };

@@ -17,7 +17,7 @@ Rate packet_room(const Fabric& fabric, Rate link, const TorRates& rates) {
     assured += share.packet.assured;
     spare = std::max(spare, Rate(share.packet.most) - share.packet.assured);
   }
-  return std::min(std::max(assured + spare, fabric.packet.core_share()), link);
+  return std::min(std::max(assured + spare, fabric.core_share()), link);
 }
 
 }  // namespace

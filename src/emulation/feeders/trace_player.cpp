@@ -24,7 +24,7 @@ TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCur
       longest_skip_(longest_quiet_step(site) - site.fabric.data_plane.longest_step()),
       dark_time_(site.fabric.demand_aware.reconfiguration),
       link_(site.fabric.link),
-      uplinks_rate_(site.fabric.fallback_rate() - site.fabric.packet.speed + site.fabric.packet.core_share()),
+      uplinks_rate_(site.fabric.fallback_rate() - site.fabric.packet.speed + site.fabric.core_share()),
       rows_(std::move(rows)),
       next_row_(rows_->next()),
       sources_(site.layout.tors_of(host).size()) {

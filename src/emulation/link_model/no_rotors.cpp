@@ -32,13 +32,13 @@ void NoRotors::note_offer(TorId src, TorId dst, bool elastic, float from, float 
 }
 
 bool NoRotors::core_has_room() const {
-  const double core = in_mbps(fabric_.packet.core_share()) * static_cast<double>(fabric_.tors);
+  const double core = in_mbps(fabric_.core_share()) * static_cast<double>(fabric_.tors);
   return all_streams_ + in_mbps(fabric_.packet.speed) <= core;
 }
 
 float NoRotors::sure_rate() const {
   if (any_down_) return kResidue;
-  return in_mbps(left_out_.may_fill_links ? fabric_.packet.speed : fabric_.packet.core_share());
+  return in_mbps(left_out_.may_fill_links ? fabric_.packet.speed : fabric_.core_share());
 }
 
 float NoRotors::room_at_receivers() const {

@@ -34,7 +34,7 @@ class PacketSolver {
   [[nodiscard]] bool works() const;
   // What the other ToRs leave of it.
   [[nodiscard]] float core() const {
-    return (in_mbps(fabric_.packet.core_share()) * static_cast<float>(fabric_.tors)) - others_.streams;
+    return (in_mbps(fabric_.core_share()) * static_cast<float>(fabric_.tors)) - others_.streams;
   }
   void share_out(std::span<const TorId> tors, const Demands& demands, const UnsharedLosses& unshared);
   [[nodiscard]] float to_leave_rotors(const PairRates& demand) const;

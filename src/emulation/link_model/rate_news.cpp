@@ -81,7 +81,7 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
 // assures nothing does so for all its pairs, and need not be told again when their rates change.
 void RateNews::set_standing_shares(const LeftOut& left_out) {
   const PacketNetwork& packet = site_.fabric.packet;
-  const bool lends_core = left_out.may_fill_links && packet.core_share() < packet.speed;
+  const bool lends_core = left_out.may_fill_links && site_.fabric.core_share() < packet.speed;
   if (lends_core != standing_.empty()) return;
   standing_.assign(lends_core ? 1 : 0, {.dst = kAllTors, .packet = {.most = packet.speed}});
   for (const TorId tor : shares_.ids()) {

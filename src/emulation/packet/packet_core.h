@@ -29,7 +29,7 @@ class PacketCore {
   // those that wait for the core take turns.
   Picos enter(Picos now, TorId src, const Packet& packet) {
     ports_[src].entering = packet;
-    const Rate core = fabric_.packet.core_share() * static_cast<std::int64_t>(fabric_.tors);
+    const Rate core = fabric_.core_share() * static_cast<std::int64_t>(fabric_.tors);
     // A packet can take under a picosecond, so the time is rounded for many together.
     if (const Picos free_at = busy_since_ + time_to_send(taken_, core); free_at < now || taken_ > mib(1024)) {
       busy_since_ = std::max(free_at, now);

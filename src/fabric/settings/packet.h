@@ -16,9 +16,9 @@ struct PacketNetwork {
   Factor oversubscription = kOnce;
 
   [[nodiscard]] bool exists() const { return speed > Rate(); }
-  // What each ToR can send through the core, when all do.
-  [[nodiscard]] Rate core_share() const {
-    return std::max(speed * kOnce.value / oversubscription.value, std::min(speed, Rate(1)));
+  // How much core is built for a ToR with this link.
+  [[nodiscard]] Rate core_for(Rate link) const {
+    return std::max(link * kOnce.value / oversubscription.value, std::min(link, Rate(1)));
   }
 
   static void keys(auto& self, auto& key) {
