@@ -4,7 +4,7 @@ A model that wrote none of them read each against its file in `bugs/`, at `a3967
 
 | Fix | Verdict |
 |---|---|
-| [4261](bugs/4261-a-resume-counted-the-wrong-switches.md), forced resumes | It closes its three cases. A fourth is open: [4322](bugs/4322-a-resume-forgets-the-former-voters.md) |
+| [4261](bugs/4261-a-resume-counted-the-wrong-switches.md), forced resumes | It closes its three cases. It left a fourth, since fixed: [4322](bugs/4322-a-resume-forgets-the-former-voters.md) |
 | [4262](bugs/4262-a-stalling-leader-finishes-no-trial.md), rests that lengthen | No mistake found. The promise is worded too narrowly |
 | [4182](bugs/4182-a-forced-change-takes-the-fibre-of-another.md), forced changes | No mistake found. Its only test is a seed |
 | [4301](bugs/4301-a-death-beside-a-gateways-was-never-counted.md), a death beside a gateway's | It does what its file says. The double count of its first version is left in one case: [4321](bugs/4321-losing-the-gateways-for-frames-condemns-living-hosts.md) |

@@ -6,7 +6,8 @@
  * begins later, when the survivors have served, and so does not cover this.
  *
  * A replica is `current` if it has run ever since its generation was shown to stand. One that was off for the command is not.
- * Replica 3 is a spare, which the old leader may make a voter in place of replica 2, unknown to that one. One switch may be
+ * Replica 3 is a spare, which the old leader may make a voter in place of replica 2, unknown to that one. That takes an entry
+ * which most of both sets of voters must store, and replicas without it still go by the first voters. One switch may be
  * emptied, and then counts only once it is vouched for. Before the command, switches may be moved: each then answers from an
  * empty folder, and its old one may run again. A round of questions is one step, as in vouching.pml.
  *
@@ -24,6 +25,7 @@
 #define MOST(count) (2 * (count) > SWITCHES)
 
 byte running = 15, current = 15, voters = FIRST_VOTERS;
+byte informed;                  /* They have stored the entry that begins the change of voters. */
 byte survivors;                 /* They have left the old generation. */
 byte unaware = SWITCHES, blank; /* How many switches would accept the old generation, and how many are emptied. */
 bool emptied;
@@ -33,7 +35,9 @@ byte moved;                     /* How many of those that the command does not r
 byte side, reached;
 
 #define OLD_SIDE (side & running & voters & ~survivors)
-#define LEADS (SIZE(OLD_SIDE) >= 2 && reached <= unaware)
+#define MOST_OF(group, set) (SIZE((group) & (set)) >= 2)
+#define AWAKE (side & running & ~survivors)
+#define LEADS (SIZE(OLD_SIDE) >= 2 && ((AWAKE & informed) == 0 || MOST_OF(LATER_VOTERS, AWAKE)) && reached <= unaware)
 
 #ifdef ANY_VOTERS_TOGETHER_ARE_CURRENT
 #define ALL_FOLLOW (OLD_SIDE == voters)
@@ -67,6 +71,15 @@ byte side, reached;
 #define SHUTS_OUT (MOST(TOLD) || HALF(TOLD) && (running & FIRST_VOTERS) != 0)
 #endif
 
+/* The command counts no switch if most of the voters that the best surviving log names are left, unless they are changing. */
+#define KNOWN_VOTERS ((running & informed) != 0 -> LATER_VOTERS : FIRST_VOTERS)
+#ifdef CHANGING_VOTERS_ARE_SETTLED
+#define CHANGING false
+#else
+#define CHANGING ((running & informed) != 0 && voters == FIRST_VOTERS)
+#endif
+#define CANNOT_LEAD (MOST_OF(KNOWN_VOTERS, running) && !CHANGING)
+
 active proctype cluster() {
 end:
   do
@@ -81,12 +94,13 @@ end:
   :: running = running | side
   :: d_step { survivors == 0 && moved < SWITCHES; moved++ }
   :: d_step { LEADS && (MOST(reached) || ALL_FOLLOW || (OLD_SIDE & current) != 0); current = current | OLD_SIDE }
-  :: d_step { LEADS && ENOUGH && HAS(running & ~survivors, 3); voters = LATER_VOTERS }
+  :: d_step { informed = informed | AWAKE }
+  :: d_step { LEADS && ENOUGH && MOST_OF(FIRST_VOTERS, informed) && MOST_OF(LATER_VOTERS, informed); voters = LATER_VOTERS }
   :: d_step { survivors != 0 && !emptied && unaware < SWITCHES; emptied = true; blank = 1 }
   :: d_step { LEADS && VOUCHES; unaware = unaware + blank; blank = 0 }
   :: d_step {
        /* Every replica that runs takes part in the resume, and the command names all the others. */
-       survivors == 0 && running != 0 && reached + moved <= SWITCHES && SHUTS_OUT;
+       survivors == 0 && running != 0 && reached + moved <= SWITCHES && (CANNOT_LEAD || SHUTS_OUT);
        survivors = running;
        unaware = SWITCHES - reached
      }

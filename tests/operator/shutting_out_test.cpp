@@ -27,9 +27,9 @@ class ShuttingOut : public testing::Test {
     return plan_resume(site_, replicas, voters_, given_up, survey);
   }
 
-  Survey answered_by(const std::vector<Record>& switches) {
+  Survey answered_by(const std::vector<Record>& switches, std::size_t replicas = 3) {
     Survey survey;
-    ask_before_resume(site_, first_replicas(3), survey);
+    ask_before_resume(site_, first_replicas(replicas), survey);
     survey.tick(Time(), out_);
     for (std::size_t n = 0; n < switches.size(); ++n)
       survey.receive(Time(), node_of(SpineId(2 + n)), switches[n], out_);
@@ -77,6 +77,30 @@ TEST_F(ShuttingOut, OneReplicaCanLeadIfItWasForcedOnAlone) {
   Record obeyed{.origin = {.log = LogId(7), .voters = last}};
   obeyed.term = forced_;
   EXPECT_EQ(plan(last, {obeyed}).value().switches_to_tell, 1);
+}
+
+// Spare 3 was to replace 1, and only 0 and 3 have stored that. So 1 and 2 are most of the voters that they
+// know.
+TEST_F(ShuttingOut, TheFormerVotersCanLeadUntilTheChangeHasCommitted) {
+  const std::vector<NodeId> replicas = first_replicas(4);
+  const ReplicaSet later = ReplicaSet::first(4) - ReplicaSet::of(ReplicaId(1));
+  const auto planned = [&](bool changing, const std::vector<Record>& switches) {
+    Survey survey = answered_by(switches, replicas.size());
+    ControllerStatus status{.last_entry = {Token(1), 5},
+                            .origin = {.log = LogId(7), .voter_changes = 1, .voters = later},
+                            .voters_changing = changing};
+    for (const ReplicaId id : ReplicaSet::first(4).ids())
+      status.replicas.push_back({.id = id, .voter = later.has(id)});
+    for (const ReplicaId id : {ReplicaId(0), ReplicaId(3)}) {
+      status.replica = id;
+      survey.receive(Time(), node_of(id), OperatorReply{.status = status}, out_);
+    }
+    return plan_resume(site_, replicas, voters_, {.replicas = {ReplicaId(1), ReplicaId(2)}}, survey);
+  };
+  expect_to_need_the_word(planned(true, {}));
+  expect_to_need_the_word(planned(true, {moved_, moved_}));
+  EXPECT_EQ(planned(true, {kept_}).value().switches_to_tell, 1);
+  EXPECT_EQ(planned(false, {}).value().switches_to_tell, 0);
 }
 
 }  // namespace

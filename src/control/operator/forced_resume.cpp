@@ -230,14 +230,16 @@ std::size_t switches_to_shut_out(const Site& site, const ControllerStatus& best,
 }
 
 // Whether `named` has most of the voters that the best log has, or most of those that some switch has obeyed.
-bool are_most_of_known_voters(ReplicaSet named, const ControllerStatus& best,
-                              const std::vector<Origin>& origins) {
+// During a change, replicas that lack it go by the former voters, which a status does not list.
+bool may_be_most_of_known_voters(ReplicaSet named, const ControllerStatus& best,
+                                 const std::vector<Origin>& origins) {
   const auto has_most_of = [&](ReplicaSet voters) { return (voters & named).size() >= voters.majority(); };
   ReplicaSet voters;
   for (const ReplicaView& member : best.replicas) {
     if (member.voter) voters.add(member.id);
   }
-  return has_most_of(voters) || std::ranges::any_of(origins, has_most_of, &Origin::voters);
+  return best.voters_changing || has_most_of(voters) ||
+         std::ranges::any_of(origins, has_most_of, &Origin::voters);
 }
 
 // The switches that answer. A blank one may have been moved, and its old folder may then start again beside
@@ -365,7 +367,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
   }
   // If most voters are left with the log, the others can lead only if they were forced on by themselves. A
   // leader among those left shows nothing, as it may have stepped down by the time that it is asked.
-  const bool could_lead = are_most_of_known_voters(named, best, remembered_origins(site, survey));
+  const bool could_lead = may_be_most_of_known_voters(named, best, remembered_origins(site, survey));
   const bool may_return =
       !gone.empty() && !given_up.destroyed && (could_lead || !most_voters_hold(best, survey));
   const std::size_t to_tell = may_return ? switches_to_shut_out(site, best, replies) : 0;
