@@ -7,9 +7,9 @@
 
 namespace heliostat {
 
-// Puts a few routes to the same place in order, by the worst delay that each has shown of late. A machine that
-// has just stalled is likely to stall again, while its mean delay may look as good as any. It has no I/O or
-// clock, and the owner measures the delays.
+// Puts a few routes to the same place in order, by the worst delay that each has shown of late. A machine
+// that has just stalled is likely to stall again, while its mean delay may look as good as any. It has no I/O
+// or clock, and the owner measures the delays.
 //
 // Routes are numbered in order of preference, and calm ones keep that order, so an even layout stays even.
 // Otherwise a route passes another only if it is clearly better, so equally slow ones do not trade places.
