@@ -303,6 +303,27 @@ TEST(Adaptive, OnAStalledSpineReplacesOnlyTheCircuitsThatHaveYetToLight) {
   EXPECT_TRUE(rig.has({0, 4, 5}));
 }
 
+TEST(Adaptive, UsesASlowSpineLastAndMovesNothingForIt) {
+  for (const bool duplex : {false, true}) {
+    Fabric fabric = without_fillers(fabric_of(8, 2));
+    fabric.demand_aware.duplex = duplex;
+    Rig rig(fabric);
+    rig.demand(0, 1, kBusy);
+    rig.run(20ms);
+    rig.planner().observe(seen::Slow{rig.spine(0), true});
+    rig.demand(2, 3, kBusy);
+    rig.demand(4, 5, gbps(190));
+    rig.run(20ms);
+    EXPECT_TRUE(rig.has({0, 0, 1}));
+    EXPECT_TRUE(rig.has({1, 2, 3}) && !rig.has({0, 2, 3}));
+    EXPECT_EQ(rig.circuits(4, 5), 2);
+    rig.planner().observe(seen::Slow{rig.spine(1), true});
+    rig.demand(6, 7, kBusy);
+    rig.run(1ms);
+    EXPECT_EQ(rig.circuits(6, 7), 1);
+  }
+}
+
 TEST(Adaptive, GoesAroundAStuckCircuit) {
   Rig rig(fabric_of(4, 2));
   rig.demand(0, 1, kBusy);

@@ -131,6 +131,7 @@ class Board {
   void set_freshness(Time now, TorId tor, Freshness freshness);
   void set_usable(Spine spine, bool usable);
   void set_stalled(Spine spine, bool stalled);
+  void set_slow(Spine spine, bool slow) { ports_.set_slow(spine, slow); }
   void set_stuck(TorId dst, Spine spine, bool stuck);
   // A circuit on a failed port counts for nothing, and no other is put there.
   void set_failed(Port port, bool failed);

@@ -64,6 +64,13 @@ struct Stalled {
   bool stalled = false;
 };
 
+// The spine's agent has stalled lately, and may well again. A new circuit goes there only if no other spine
+// has spare ports for its pair. Nothing is moved for it.
+struct Slow {
+  SpineId spine;
+  bool slow = false;
+};
+
 // A switch has lit these planned circuits.
 struct Lit {
   std::vector<Circuit> circuits;
@@ -119,7 +126,7 @@ struct TrialReport {
 
 using Observation =
     std::variant<seen::Expected, seen::Stale, seen::Gone, seen::Peaks, seen::Faults, seen::Usable,
-                 seen::Stalled, seen::Lit, seen::Stuck, seen::FailedPort, seen::DarkFibres, seen::Unreached,
-                 seen::ForeignStage, seen::TrialsPossible, seen::TrialReport>;
+                 seen::Stalled, seen::Slow, seen::Lit, seen::Stuck, seen::FailedPort, seen::DarkFibres,
+                 seen::Unreached, seen::ForeignStage, seen::TrialsPossible, seen::TrialReport>;
 
 }  // namespace heliostat

@@ -183,6 +183,9 @@ class StagedPlanner final : public Planner {
   void take(const seen::Stalled& news) {
     if (steered(news.spine)) board_.set_stalled(index_of(news.spine), news.stalled);
   }
+  void take(const seen::Slow& news) {
+    if (steered(news.spine)) board_.set_slow(index_of(news.spine), news.slow);
+  }
   void take(const seen::Lit& news) {
     for_each_ahead<8>(
         news.circuits,

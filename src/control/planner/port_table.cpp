@@ -100,7 +100,7 @@ std::pair<CrossConnect, Worth> PortTable::lightest_in(BundleId bundle, Spine spi
 }
 
 // Finding a circuit to evict reads all those of a bundle, so spines with a free fibre are looked at first.
-HELIO_INNER_LOOP PortTable::Offer PortTable::search_cheapest(TorPair pair) const {
+HELIO_INNER_LOOP PortTable::Offer PortTable::search_cheapest(TorPair pair, SpineSet among) const {
   std::array<Sixteen, kSpinesInSet / kBlockSpines> both;
   for (Spine spine = 0; spine == 0 || spine < spines_; spine += kBlockSpines)
     both[spine / kBlockSpines] = costs(sender(pair.src), spine) + costs(receiver(pair.dst), spine);
@@ -111,11 +111,11 @@ HELIO_INNER_LOOP PortTable::Offer PortTable::search_cheapest(TorPair pair) const
     return {first(spines & select([&](Spine spine) { return both[spine / kBlockSpines].equal_to(cost); })),
             cost};
   };
-  if (!bundles_) return cheapest_of(~SpineSet{0});
+  if (!bundles_) return cheapest_of(among);
 
   Offer best{0, 2 * kLocked};
   SpineSet full = 0;
-  for (SpineSet left = bundles_->joining(pair); left != 0;) {
+  for (SpineSet left = among & bundles_->joining(pair); left != 0;) {
     const Offer offer = cheapest_of(left);
     if (offer.cost >= kLocked) break;
     if (has_free_fibres({offer.spine, pair.src, pair.dst})) {

@@ -117,12 +117,16 @@ class PortTable {
     if (!plain_) return cheapest_on_equipment(pair).cost;
     return least([=, this](Spine spine) { return own_costs(pair, spine); });
   }
-  // The spine on which a pair's two ports and its fibres cost least together; the lowest such.
+  // The spine on which a pair's two ports and its fibres cost least together; the lowest such. But spare
+  // ports on any other spine come before those on a slow one.
   [[nodiscard]] Offer cheapest(TorPair pair) const {
-    if (!plain_) return cheapest_on_equipment(pair);
-    const Worth cost = cheapest_cost(pair);
-    return {first(select([=, this](Spine spine) { return own_costs(pair, spine).equal_to(cost); })), cost};
+    const Offer offer = plain_ ? cheapest_ports(pair) : cheapest_on_equipment(pair);
+    if (!holds(slow_, offer.spine) || !is_spare(offer.cost)) [[likely]]
+      return offer;
+    const Offer prompt = search_cheapest(pair, ~slow_ & spines_below(static_cast<Spine>(spines_)));
+    return is_spare(prompt.cost) ? prompt : offer;
   }
+  void set_slow(Spine spine, bool slow) { assign(slow_, spine, slow); }
 
   // Good enough to prefetch by.
   [[nodiscard]] Spine likely_cheapest(TorPair pair) const {
@@ -187,6 +191,10 @@ class PortTable {
   // `wanted` and `going` have both halves of each link. Stops if `evict(circuit, cost)` returns false.
   bool free_fibres(const auto& wanted, auto& going, Price price, const auto& evict) const;
   [[nodiscard]] Fibres find_fibres(CrossConnect circuit, Price price) const;
+  [[nodiscard]] Offer cheapest_ports(TorPair pair) const {
+    const Worth cost = cheapest_cost(pair);
+    return {first(select([=, this](Spine spine) { return own_costs(pair, spine).equal_to(cost); })), cost};
+  }
   [[nodiscard]] Offer cheapest_on_equipment(TorPair pair) const {
     if (spines_ <= kBlockSpines) {
       // Most often the cheapest ports have a fibre too.
@@ -195,9 +203,9 @@ class PortTable {
       const Spine spine = first(sums.equal_to(cost));
       if (cost < kLocked && !lacks_fibres({spine, pair.src, pair.dst})) return {spine, cost};
     }
-    return search_cheapest(pair);
+    return search_cheapest(pair, ~SpineSet{0});
   }
-  [[nodiscard]] Offer search_cheapest(TorPair pair) const;
+  [[nodiscard]] Offer search_cheapest(TorPair pair, SpineSet among) const;
 
   // Both take a function of the first spine of a block. Few fabrics have a second, so that code is kept
   // apart.
@@ -224,6 +232,7 @@ class PortTable {
   bool duplex_;
   std::unique_ptr<Bundles> bundles_;
   IdVector<TorId, SpineSet> cabled_;  // The spines that each ToR has ports on. Empty if all have all.
+  SpineSet slow_ = 0;
   bool plain_ = !duplex_ && !bundles_;
   std::vector<Block> blocks_;  // The first sixteen spines of every side, then the next.
 };
