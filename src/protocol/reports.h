@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/enum_names.h"
 #include "base/prefetch.h"
 #include "fabric/demand.h"
 #include "fabric/overflow.h"
@@ -22,6 +23,14 @@ struct ReportStamp {
   [[nodiscard]] bool well_formed() const { return is_plausible(sent_at); }
 };
 
+// Which of the two copies of an urgent report this is, if it goes through two collectors.
+enum class Twin : std::uint8_t {
+  kNone,
+  kFirst,   // To the host's own collector, which must pass on every row, so that its next change fits either.
+  kSecond,  // To another, which hands the rows to the leader and keeps nothing.
+};
+constexpr auto enum_names(Twin) { return std::to_array<std::string_view>({"none", "first", "second"}); }
+
 // Host to collector, or first to the leader: see report_routes.h. Any may be lost.
 struct Reports {
   ReportStamp stamp;
@@ -30,6 +39,7 @@ struct Reports {
   std::uint64_t told_others = 0;
   bool urgent = false;  // Sent because a need changed, not because a period passed.
   bool copied = false;  // The leader has been sent it too.
+  Twin twin = Twin::kNone;
   DemandRows rows;
   std::optional<OrderProgress> progress;  // Unless it is urgent, or the host has had no orders.
   std::optional<Time> dated;  // When it was sent, by the collector's clock, once that has answered.

@@ -36,6 +36,15 @@ class Collector : public testing::Test {
                                .rows = packed({{.src = TorId(1), .pairs = {{TorId(6), gbps(rate_gbps)}}}})});
   }
 
+  // The same, as one of the two copies of an urgent report.
+  void report_twin(std::int64_t rate_gbps, Twin twin, Incarnation boot = Incarnation(1)) {
+    collector_.deliver(node_of(HostId(0)),
+                       Reports{.stamp = {boot, ++sequence_},
+                               .urgent = true,
+                               .twin = twin,
+                               .rows = packed({{.src = TorId(1), .pairs = {{TorId(6), gbps(rate_gbps)}}}})});
+  }
+
   std::vector<std::int64_t> passed_to(NodeId replica) {
     std::vector<std::int64_t> rates;
     for (const DemandUpdate& update : take_sent<DemandUpdate>(collector_.out, replica)) {
@@ -117,6 +126,30 @@ TEST_F(Collector, PassesOnEveryRowThatTheLeaderHasBeenSent) {
   report(46, 0, true);
   collector_.wait(10ms);
   EXPECT_THAT(passed_to(kStandby), ElementsAre(46)) << "so that the next change fits the leader's row too";
+}
+
+TEST_F(Collector, PassesOnEveryRowThatAnotherCollectorMayHavePassedOn) {
+  report_twin(46, Twin::kFirst);
+  EXPECT_THAT(passed_to(kLeader), ElementsAre(46));
+}
+
+TEST_F(Collector, HandsASecondCopyToTheLeaderAloneAndVouchesForNothing) {
+  report_twin(300, Twin::kSecond);
+  const DemandUpdate update = take_sent<DemandUpdate>(collector_.out, kLeader).at(0);
+  EXPECT_THAT(UpdateReader().take(update), testing::SizeIs(1)) << "even to one that lacks the row before";
+  EXPECT_EQ(update.stamps.at(0).stamp.sequence, sequence_);
+  collector_.wait(20ms);
+  EXPECT_THAT(passed_to(kStandby), IsEmpty());
+  for (const DemandUpdate& later : take_sent<DemandUpdate>(collector_.out, kLeader))
+    EXPECT_TRUE(later.ages.empty() && later.renewals.empty());
+}
+
+TEST_F(Collector, DropsASecondCopyOfAnotherBootOrOneThatWasOvertaken) {
+  report_twin(300, Twin::kSecond, Incarnation(2));
+  sequence_ = 0;
+  report_twin(300, Twin::kSecond);
+  collector_.wait(20ms);
+  EXPECT_THAT(passed_to(kLeader), IsEmpty());
 }
 
 TEST_F(Collector, SendsOneWholeRowInPlaceOfManyChanges) {

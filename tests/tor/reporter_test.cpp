@@ -121,7 +121,7 @@ TEST(Reporter, DoesNotGoRoundCollectorsThatAreAllSlow) {
     host.wait(50ms);
     for (const Envelope& sent : std::exchange(host.out.messages, {})) {
       if (sent.peer.role != Role::kCollector) continue;
-      called.insert(sent.peer);
+      if (!std::get<Reports>(sent.message).rows.empty()) called.insert(sent.peer);
       if (sent.peer != kOwnCollector) host.deliver(sent.peer, ReportsHeard{kLeading});
     }
   }
@@ -141,6 +141,7 @@ class IdleHost {
         const auto* reports = std::get_if<Reports>(&each.message);
         if (reports == nullptr || reports->rows.empty() || each.peer.role != Role::kCollector) continue;
         sent.emplace_back(reports->stamp.sent_at, each.peer);
+        told_of_traffic |= !reports->rows.pairs.empty() || reports->rows[0].remainder > Rate();
         if (answers) driver.deliver(each.peer, ReportsHeard{});
       }
     }
@@ -158,6 +159,7 @@ class IdleHost {
 
  public:
   Driver driver{make_tor_host(site_, HostId(0), {kStart, Incarnation(1)})};
+  bool told_of_traffic = false;
 };
 
 TEST(Reporter, AnIdleHostReportsLessOftenAsFarAsItsRowsStayFresh) {
@@ -179,15 +181,20 @@ TEST(Reporter, AnIdleHostLeavesASilentCollectorBeforeItsRowsAreStale) {
   }
 }
 
-TEST(Reporter, AHostThatWasIdleTellsOfLightTrafficInEveryPeriod) {
-  IdleHost host(100ms);
-  host.driver.deliver(kFeeder, IngressRequest{IngressHello{.feed = 1, .asked_at = host.driver.now}});
-  ArrivalBatch batch{
-      .feed = 1, .host = Incarnation(1), .sequence = 1, .trace_start = host.driver.now, .read_at = 1ms};
-  batch.edges.push_back({TorId(0), TorId(6), 0s, gbps(30)});
-  host.driver.deliver(kFeeder, IngressRequest{std::move(batch)});
-  host.run(20ms);
-  EXPECT_GE(host.run(60ms).size(), 6);
+TEST(Reporter, TellsOfLightTrafficWithinAPeriodAndThenOnlyKeepsItsRowsFresh) {
+  for (Duration phase = 0ms; phase < 30ms; phase += 10ms) {
+    IdleHost host(100ms);
+    host.run(phase);
+    host.driver.deliver(kFeeder, IngressRequest{IngressHello{.feed = 1, .asked_at = host.driver.now}});
+    ArrivalBatch batch{
+        .feed = 1, .host = Incarnation(1), .sequence = 1, .trace_start = host.driver.now, .read_at = 1ms};
+    batch.edges.push_back({TorId(0), TorId(6), 0s, gbps(5)});
+    host.driver.deliver(kFeeder, IngressRequest{std::move(batch)});
+    host.run(13ms);
+    EXPECT_TRUE(host.told_of_traffic);
+    host.run(300ms);
+    EXPECT_EQ(host.run(300ms).size(), 10);
+  }
 }
 
 TEST(Reporter, MakesANewCollectorPassOnEveryRow) {

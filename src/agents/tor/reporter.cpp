@@ -1,9 +1,11 @@
 #include "agents/tor/reporter.h"
 
+#include "protocol/row_news.h"
+
 namespace heliostat {
 namespace {
 
-constexpr Duration kProbeEvery = 1s;
+constexpr Duration kCallHomeEvery = 1s;
 constexpr Duration kCalmAfter = 5s;
 constexpr int kTripsBetweenSearches = 16;
 
@@ -39,11 +41,12 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
       slices_(site, host, site.fabric.planner.plans_in_rounds()),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
+      spares_(site.layout, host, boot.now),
       clocks_(site.layout.collectors),
       stamp_{boot.incarnation},
       slice_due_(boot.now),
       give_up_at_(boot.now + patience(control_)),
-      probe_at_(boot.now + kProbeEvery / 2 + site.layout.stagger(host, kProbeEvery / 2)) {
+      call_home_at_(boot.now) {
   set_in_rounds(site.fabric.planner.plans_in_rounds());
 }
 
@@ -51,6 +54,9 @@ void Reporter::set_in_rounds(bool in_rounds) {
   in_rounds_ = in_rounds;
   slices_ = ReportSlices(site_, host_, in_rounds);
   next_slice_ %= slices_.count();
+  // A host with several slices has news in most of them, and comparing its rows would only cost time.
+  const bool keeps_back = slices_.count() == 1 && control_.idle_report_period() > control_.report_period;
+  told_rows_.resize(keeps_back ? site_.layout.tors_of(host_).size() : 0);
 }
 
 void Reporter::follow(const HostOrders& orders) {
@@ -62,6 +68,7 @@ void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& h
   if (heard.clock) clocks_[collector].take(now, *heard.clock);
   if (heard.clock && heard.clock->echo)
     trip_ = std::clamp<Duration>(now - *heard.clock->echo, 0s, control_.quiet_after);
+  spares_.heard(now, collector, heard);
   if (collector == home_ && collector_ != home_ && !(heard.cut_off && connected_)) move_to(now, home_);
   if (collector != collector_) {
     if (search_ && !search_->found && !heard.cut_off) {
@@ -101,6 +108,7 @@ void Reporter::search(Time now, Outbox& out) {
 
 void Reporter::disconnected(Time now, NodeId peer) {
   if (peer == NodeId{Role::kCollector, collector_} && connected_) give_up_at_ = now;
+  if (peer.role == Role::kCollector) spares_.disconnected(peer.index);
   if (!leader_ || peer != node_of(*leader_)) return;
   // Until the collector next names a leader, it has to pass on our reports, and those that may be lost.
   leader_.reset();
@@ -108,7 +116,7 @@ void Reporter::disconnected(Time now, NodeId peer) {
 }
 
 void Reporter::move_to(Time now, std::uint32_t collector) {
-  if (collector_ == home_) probe_at_ = now;
+  if (collector_ == home_) call_home_at_ = now;
   collector_ = collector;
   moved_at_ = now;
   held_.clear();
@@ -133,18 +141,21 @@ std::uint32_t Reporter::next_collector() const {
   return static_cast<std::uint32_t>(next == home_ && collectors > 2 ? (next + 1) % collectors : next);
 }
 
-// Finds out whether the home collector is back. At home, keeps a connection open to the one that would be
-// next.
-void Reporter::probe(Time now, Outbox& out) {
-  if (now < probe_at_ || site_.layout.collectors == 1) return;
-  probe_at_ = now + kProbeEvery;
-  send({}, collector_ == home_ ? next_collector() : home_, out);
+// Keeps the spares connected, and finds out whether the home collector is back.
+void Reporter::call_others(Time now, Outbox& out) {
+  for (const std::uint32_t spare : spares_.call(now, collector_)) send({}, spare, out);
+  if (collector_ == home_ || now < call_home_at_) return;
+  call_home_at_ = now + kCallHomeEvery;
+  send({}, home_, out);
 }
 
 Time Reporter::advance(Time now, Outbox& out) {
   stamp_.sent_at = now;
-  if (now >= give_up_at_) move_to(now, next_collector());
-  probe(now, out);
+  if (now >= give_up_at_) {
+    const std::optional<std::uint32_t> spare = connected_ ? spares_.choose(now, collector_) : std::nullopt;
+    move_to(now, spare.value_or(next_collector()));
+  }
+  call_others(now, out);
   search(now, out);
   if (!held_.empty() && !held_.front().copied) send_held(out);
   const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
@@ -158,7 +169,6 @@ Time Reporter::advance(Time now, Outbox& out) {
 }
 
 void Reporter::report_changes(Time now, Outbox& out) {
-  idle_.reset();
   Reports reports{.urgent = true, .copied = leader_ && (always_to_leader_ || meter_.in_burst())};
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
@@ -195,18 +205,30 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   if (connected_ && unanswered_ >= borne) give_up_at_ = now;
 }
 
-// A report that only repeats that the host is idle need not go in every period. Reports do while the
-// collector owes an answer or is new, since that is how the host finds out that it has failed.
+// A report with no news need not go in every period. Reports do while the collector owes an answer or is new,
+// since that is how the host finds out that it has failed.
 bool Reporter::may_keep_back(Time now, const Reports& reports) {
-  const bool is_idle = slices_.count() == 1 && !has_traffic(reports.rows) &&
-                       std::ranges::none_of(reports.rows.heads, &DemandRows::Head::congested);
-  const std::optional<Idle> before = std::exchange(
-      idle_, is_idle ? std::optional(Idle{reports.progress, queues_.overflow()}) : std::nullopt);
+  if (told_rows_.empty()) return false;
+  State state{reports.progress, queues_.overflow()};
   const bool is_settled = connected_ && unanswered_ == 0s && now >= moved_at_ + kCalmAfter && held_.empty();
-  if (is_idle && idle_ == before && is_settled && now < idle_report_at_) return true;
+  if (is_settled && now < keep_alive_at_ && state == told_ &&
+      std::ranges::none_of(reports.rows.views(), [&](const RowView& row) { return is_news(row); }))
+    return true;
+  told_ = std::move(state);
   const Duration period = control_.idle_report_period();
-  idle_report_at_ = next_multiple(now, period, control_.report_period * host_.value % period);
+  keep_alive_at_ = next_multiple(now, period, control_.report_period * host_.value % period);
   return false;
+}
+
+bool Reporter::is_news(const RowView& row) const {
+  const DemandRow& told = told_rows_[row.src.value - site_.layout.first_tor(host_).value];
+  return row.congested || compare_rows(site_.fabric, told.view(), row) != RowChange::kNone;
+}
+
+void Reporter::note_told(const DemandRows& rows) {
+  if (told_rows_.empty()) return;
+  const TorId first = site_.layout.first_tor(host_);
+  for (const RowView& row : rows.views()) told_rows_[row.src.value - first.value].assign(row);
 }
 
 std::optional<OrderProgress> Reporter::progress() {
@@ -235,6 +257,8 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   has_sent_ = has_sent_ || has_traffic(reports.rows);
   reports.overflow.has_sent = has_sent_;
   if (reports.rows.empty()) reports.progress = progress();
+  note_told(reports.rows);
+  if (reports.urgent && !reports.copied) send_twin(reports, out);
   if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;
@@ -242,6 +266,16 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   }
   send_held(out);
   out.send({Role::kCollector, collector}, std::move(reports));
+}
+
+// Marks `reports` as the first of the two.
+void Reporter::send_twin(Reports& reports, Outbox& out) {
+  const std::optional<std::uint32_t> second = spares_.choose(stamp_.sent_at, collector_);
+  if (!second) return;
+  reports.twin = Twin::kSecond;
+  out.send({Role::kCollector, *second}, reports);
+  reports.twin = Twin::kFirst;
+  told_others_ = stamp_.sequence;
 }
 
 void Reporter::send_held(Outbox& out) {

@@ -2,14 +2,16 @@
 
 #include "agents/tor/demand_meter.h"
 #include "agents/tor/drain_guard.h"
+#include "agents/tor/spare_collectors.h"
 #include "agents/tor/spine_sessions.h"
 #include "protocol/node.h"
 #include "protocol/report_routes.h"
 
 namespace heliostat {
 
-// Sends a host's demand rows to a collector, each period and whenever a need changes. An idle host reports
-// less often. It moves to another collector when its own fails, or has lost the leader and the other has not.
+// Sends a host's demand rows to its collector in each period that has news, and otherwise often enough to
+// keep them fresh. When a need changes, it tells the leader at once: itself, or else through two collectors.
+// It moves to another collector when its own fails, or has lost the leader and the other has not.
 class Reporter {
  public:
   // The arguments outlive this.
@@ -33,26 +35,29 @@ class Reporter {
     Time found_at;
   };
 
-  // All that a report of a host with no traffic tells.
-  struct Idle {
+  // All that a periodic report tells beside its rows.
+  struct State {
     std::optional<OrderProgress> progress;
     Overflow overflow;
 
-    friend bool operator==(const Idle&, const Idle&) = default;
+    friend bool operator==(const State&, const State&) = default;
   };
 
   void set_in_rounds(bool in_rounds);
   void consider_leaving(Time now, bool cut_off);
-  void probe(Time now, Outbox& out);
+  void call_others(Time now, Outbox& out);
   void search(Time now, Outbox& out);
   [[nodiscard]] std::uint32_t next_collector() const;
   void move_to(Time now, std::uint32_t collector);
   void report_periodic(Time now, Outbox& out);
   bool may_keep_back(Time now, const Reports& reports);
+  [[nodiscard]] bool is_news(const RowView& row) const;
+  void note_told(const DemandRows& rows);
   void report_changes(Time now, Outbox& out);
   std::optional<OrderProgress> progress();
   void send_held(Outbox& out);
   void send(Reports reports, std::uint32_t collector, Outbox& out);
+  void send_twin(Reports& reports, Outbox& out);
 
   const Site& site_;
   const ControlSettings& control_;
@@ -66,15 +71,18 @@ class Reporter {
   ReportSlices slices_;
   std::uint32_t home_;
   std::uint32_t collector_;
+  SpareCollectors spares_;
   bool connected_ = false;
   std::optional<ReplicaId> leader_;  // Only if hosts may report to it.
   std::vector<PeerClock> clocks_;    // By collector.
   ReportStamp stamp_;
   std::uint64_t told_others_ = 0;
-  bool has_sent_ = false;           // As in Overflow.
-  std::vector<Reports> held_;       // Sent to the leader, and not yet to the collector.
-  std::optional<Idle> idle_;        // If the last report to its collector was so.
-  Time idle_report_at_ = kLongAgo;  // Another that tells the same waits until then.
+  bool has_sent_ = false;      // As in Overflow.
+  std::vector<Reports> held_;  // Sent to the leader, and not yet to the collector.
+  // What its collector was last told, if reports may be kept back. The rows count from the host's first ToR.
+  std::vector<DemandRow> told_rows_;
+  State told_;
+  Time keep_alive_at_ = kLongAgo;  // A report with no news waits until then.
   std::size_t next_slice_ = 0;
   Time slice_due_;
   Time changes_due_ = kLongAgo;
@@ -84,7 +92,7 @@ class Reporter {
   Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
   Duration trip_{};        // Of the last answer, from whichever collector.
   Time searched_at_ = kLongAgo;
-  Time probe_at_;
+  Time call_home_at_;
   std::optional<Search> search_;
 };
 

@@ -3,12 +3,12 @@
 #include <map>
 
 #include "base/overloaded.h"
-#include "control/collector/row_change.h"
 #include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
 #include "protocol/held_keyring.h"
 #include "protocol/host_ages.h"
 #include "protocol/row_life.h"
+#include "protocol/row_news.h"
 
 namespace heliostat {
 namespace {
@@ -36,7 +36,11 @@ class Collector final : public Node {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     std::visit(Overloaded{
-                   [&](Reports& reports) { take(now, HostId(from.index), reports, out); },
+                   [&](Reports& reports) {
+                     const HostId host(from.index);
+                     reports.twin == Twin::kSecond ? relay(now, host, reports)
+                                                   : take(now, host, reports, out);
+                   },
                    [&](DemandInterest& interest) { take_interest(now, from, interest); },
                    [&](ReadDemand&) { out.send(from, fresh_rows(now)); },
                    [&](Echo& echo) { out.send(from, echo.answer()); },
@@ -77,6 +81,8 @@ class Collector final : public Node {
   void measure(Time /*now*/, std::vector<Metric>& metrics) const override {
     metrics.push_back(Metric::counter("collector_reports_total", "Demand rows taken from ToRs", taken_));
     metrics.push_back(Metric::counter("collector_changes_total", "Demand rows passed on", changes_));
+    metrics.push_back(Metric::counter("collector_copies_total",
+                                      "Urgent rows of other collectors' hosts that were passed on", copies_));
   }
 
  private:
@@ -88,6 +94,7 @@ class Collector final : public Node {
 
   struct Host {
     ReportStamp stamp;
+    ReportStamp relayed;  // Of the last second copy of this boot. It says nothing of the rows that are kept.
     Time answered_at = kLongAgo;
     std::optional<OrderProgress> progress;
     Overflow overflow;
@@ -99,7 +106,9 @@ class Collector final : public Node {
     [[nodiscard]] Time due() const { return leading && awaited ? std::min(changes_due, ages_due) : ages_due; }
 
     UnsentRows unsent;
-    WorkList<HostId> reported;  // Since their ages were last sent.
+    std::string copies;               // Whole rows from second copies, only for the leader.
+    std::vector<HostId> copied_from;  // Their hosts.
+    WorkList<HostId> reported;        // Since their ages were last sent.
     AgeWriter ages;
     bool leading = false;
     bool whole = false;
@@ -117,7 +126,11 @@ class Collector final : public Node {
     if (same_boot && reports.stamp.sequence <= host.stamp.sequence) return;
     if (!same_boot) {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor] = {};
-      for (auto& [replica, feed] : feeds_) feed.unsent.drop_changes();
+      host.relayed = {};
+      for (auto& [replica, feed] : feeds_) {
+        feed.unsent.drop_changes();
+        feed.copies.clear();
+      }
     } else if (reports.told_others > host.stamp.sequence) {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor].refresh_at = kLongAgo;
     }
@@ -141,6 +154,27 @@ class Collector final : public Node {
         });
   }
 
+  // The rows go whole, as only the host's own collector knows which row the leader has. They are dropped
+  // rather than use up the packets that our own hosts' rows need.
+  void relay(Time now, HostId id, const Reports& reports) {
+    if (id.value >= hosts_.size() || !leader_) return;
+    Host& host = hosts_[id];
+    const auto found = feeds_.find(node_of(*leader_));
+    if (found == feeds_.end() || !paces_[found->first].has_spare(now) ||
+        reports.stamp.incarnation != host.stamp.incarnation ||
+        reports.stamp.sequence <= std::max(host.stamp.sequence, host.relayed.sequence))
+      return;
+    host.relayed = reports.stamp;
+    Feed& feed = found->second;
+    for (const RowView& row : reports.rows.views()) {
+      if (site_.layout.host_of(row.src) != id) continue;
+      put_whole_row(row, reports.stamp.sequence, feed.copies);
+      ++copies_;
+    }
+    feed.copied_from.push_back(id);
+    feed.awaited = true;
+  }
+
   [[nodiscard]] std::optional<HostOrders> orders_for(const Host& host) const {
     if (!orders_) return std::nullopt;
     const OrderProgress progress = host.progress.value_or(OrderProgress());
@@ -155,8 +189,8 @@ class Collector final : public Node {
     const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
     row.heard_at = std::max(row.heard_at, measured_at);
     ++taken_;
-    // A row that the leader has had from its host is what the next change must start from.
-    if (replicas_have_it && !reports.copied && !is_news(now, report)) return;
+    // A row that the leader may have had by another route is what the next change must start from.
+    if (replicas_have_it && !reports.copied && reports.twin == Twin::kNone && !is_news(now, report)) return;
     row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
     StampedRow& last = passed_on_[tor];
     change_.clear();
@@ -259,11 +293,14 @@ class Collector final : public Node {
     update.resume = resume_;
     update.distance = distance_.get();
     update.dated = feed.clock.at(now);
-    update.stamps = stamps_for(feed.unsent.tors());
+    update.stamps = stamps_for(feed);
     update.changes = feed.unsent.take([&](TorId tor) {
       const Incarnation boot = hosts_[site_.layout.host_of(tor)].stamp.incarnation;
       return passed_on_[tor].stamp.incarnation == boot ? &passed_on_[tor] : nullptr;
     });
+    update.changes += feed.copies;
+    feed.copies.clear();
+    feed.copied_from.clear();
     if (std::exchange(feed.awaited, false)) feed.changes_due = now + pause_;
     if (now >= feed.ages_due) {
       if (update.whole) feed.ages.forget();
@@ -278,10 +315,14 @@ class Collector final : public Node {
     return update;
   }
 
-  std::vector<HostStamp> stamps_for(std::span<const TorId> tors) {
-    for (const TorId tor : tors) named_hosts_.add(site_.layout.host_of(tor));
+  std::vector<HostStamp> stamps_for(const Feed& feed) {
+    for (const TorId tor : feed.unsent.tors()) named_hosts_.add(site_.layout.host_of(tor));
+    for (const HostId host : feed.copied_from) named_hosts_.add(host);
     std::vector<HostStamp> stamps;
-    named_hosts_.drain([&](HostId host) { stamps.push_back({host, hosts_[host].stamp}); });
+    named_hosts_.drain([&](HostId id) {
+      const Host& host = hosts_[id];
+      stamps.push_back({id, host.relayed.sequence > host.stamp.sequence ? host.relayed : host.stamp});
+    });
     std::ranges::sort(stamps, {}, &HostStamp::host);
     return stamps;
   }
@@ -329,6 +370,7 @@ class Collector final : public Node {
   Time heard_by_leader_at_ = kLongAgo;
   std::uint64_t taken_ = 0;
   std::uint64_t changes_ = 0;
+  std::uint64_t copies_ = 0;
   std::string change_;                                // Scratch.
   WorkList<HostId> named_hosts_{site_.layout.hosts};  // Likewise.
 };

@@ -21,6 +21,8 @@ UpdatePace::UpdatePace(const Site& site, std::size_t packet_bytes)
   per_packet_ = Duration(1s) * collectors * 100 / (kRowsPercent * site.packet_budget);
 }
 
+bool UpdatePace::has_spare(Time now) const { return due_ <= now - kSavedFor / 2; }
+
 void UpdatePace::sent(Time now, const Message& update) {
   if (per_packet_ == 0s) return;
   std::string encoded;

@@ -14,6 +14,8 @@ class UpdatePace {
   UpdatePace(const Site& site, std::size_t packet_bytes);
 
   [[nodiscard]] Time due() const { return due_; }
+  // Whether at least half of the share that can be saved up is unused.
+  [[nodiscard]] bool has_spare(Time now) const;
   void sent(Time now, const Message& update);
 
  private:

@@ -1,1 +1,1 @@
-heliostat_library(fast heliostat_results heliostat_host heliostat_link_model heliostat_controller heliostat_collector)
+heliostat_library(fast heliostat_results heliostat_host heliostat_link_model heliostat_controller)

@@ -1,7 +1,7 @@
 #include "experiment/fast/agent.h"
 
-#include "control/collector/row_change.h"
 #include "protocol/frame_batcher.h"
+#include "protocol/row_news.h"
 
 namespace heliostat::fast {
 namespace {

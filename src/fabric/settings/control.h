@@ -20,7 +20,7 @@ struct ControlSettings {
   // How long a switch honours a lease. The margin covers clocks whose rates are each up to 1% off.
   static Duration honoured(Duration granted) { return granted + granted / 32; }
   [[nodiscard]] Duration lease_at_switch() const { return honoured(lease); }
-  // The longest that either end of a link session, or of the leader's link to a switch, stays silent.
+  // Between the heartbeats of a leader, a gateway or an emulated link. Leases are renewed less often.
   [[nodiscard]] Duration heartbeat() const { return std::min(lease, quiet_after) / 4; }
   // The time between the reports of a host that has no traffic and no news. Two may be lost before it is
   // stale, or misses the answers that they draw.

@@ -32,6 +32,10 @@ std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other,
     const Duration silence = std::max(fabric.control.report_period, fabric.consensus.election_timeout / 6);
     return std::clamp<Duration>(2 * silence, kQuickest, 200ms);
   }
+  // Linux acknowledges within that wait, so a shorter one would cost a host a bare packet for each answer.
+  // Here the next report shows up a loss sooner than any timer, and an urgent one has gone another way too.
+  if ((one == Role::kTor && other == Role::kCollector) || (one == Role::kCollector && other == Role::kTor))
+    return std::min<Duration>(fabric.control.idle_report_period() + kQuickest, 200ms);
   const auto feeds = [](Role from, Role to) { return from == Role::kClient && to == Role::kTor; };
   if (steers(one) || steers(other) || feeds(one, other) || feeds(other, one)) return kQuickest;
   return std::nullopt;

@@ -1,4 +1,4 @@
-#include "control/collector/row_change.h"
+#include "protocol/row_news.h"
 
 namespace heliostat {
 namespace {

@@ -1,3 +1,4 @@
+// Whether a ToR's row differs from an earlier one by enough to be worth sending on.
 #pragma once
 
 #include "fabric/demand.h"
