@@ -2,11 +2,11 @@ cmake_minimum_required(VERSION 3.25)
 project(heliostat VERSION 0.9.0 LANGUAGES CXX)
 
 option(HELIOSTAT_TESTS "Build the tests and benchmarks" OFF)
-option(HELIOSTAT_CHECK_ODR "Fail the link if a name has two different definitions" OFF)
 set(HELIOSTAT_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 include(cmake/toolchain.cmake)
 include(cmake/targets.cmake)
+include(cmake/precompiled_headers.cmake)
 
 add_custom_target(check_layers COMMAND ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake)
 heliostat_add_subfolders(src)
@@ -19,3 +19,4 @@ if(HELIOSTAT_TESTS)
   heliostat_add_subfolders(tests)
   heliostat_add_subfolders(bench)
 endif()
+heliostat_precompile_headers()

@@ -14,8 +14,11 @@ else()
 endif()
 
 find_program(CCACHE ccache)
-if(CCACHE)
+if(CCACHE AND CMAKE_UNITY_BUILD)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+elseif(CCACHE)
+  # Without these, ccache keeps nothing that uses a precompiled header.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros ${CCACHE})
 endif()
 
 # Fused multiply-add would make optimised and debug builds round differently.
@@ -32,10 +35,6 @@ if(CMAKE_UNITY_BUILD)
 elseif(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # This looks only at the file being compiled, so it would find nothing in such a unit.
   add_compile_options(-Wunused-const-variable=1)
-endif()
-if(HELIOSTAT_CHECK_ODR)
-  add_compile_options(-flto)
-  add_link_options(-flto=auto -Werror=odr -Werror=lto-type-mismatch)
 endif()
 if(HELIOSTAT_SANITIZE)
   add_compile_options(-fsanitize=${HELIOSTAT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)

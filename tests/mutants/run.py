@@ -100,6 +100,8 @@ class Build:
             text = self.batches[unit].read_text().replace(str(unit), str(source))
             source = scratch / "batch.cpp"
             source.write_text(text)
+        if mutant.unit:  # A precompiled header may hold the mutated one as it was.
+            flags = [flag for flag in flags if not flag.startswith("-include")]
         mutated = scratch / "mutated.o"
         flags = [f"-I{scratch}/src", *flags[: flags.index("-o")], "-w", "-g0"]
         self.run([compiler, *flags, "-o", str(mutated), "-c", str(source)])
