@@ -1,11 +1,14 @@
 """Runs jobs side by side, and reports every one that fails.
 
 Jobs that no clock affects come first, and share all cores. Live jobs follow, each as if on a machine of its own: with
-its own cores, and a loopback network that no other uses. In both phases the jobs start in the order given, as soon
-as there is room. Nothing is run twice, and no failure ends the run.
+its own cores, and a loopback network that no other uses. Most of those leave their cores nearly idle, so the jobs that
+only compute run on beneath them, in the time that they leave. The wide live jobs need all of their cores' time, and
+wait for those too. Jobs start in the order given, as soon as there is room. Nothing is run twice, and no failure ends
+the run.
 """
 
 import contextlib
+import functools
 import os
 import re
 import signal
@@ -15,6 +18,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+# Linux shares time between sessions first, so the job lowers the weight of its own session too, where there is one.
+IN_SPARE_TIME = ["chrt", "--idle", "0", "sh", "-c", 'echo 19 2>/dev/null >/proc/self/autogroup; exec "$@"', "sh"]
+# A live job with more cores than this is wide.
+USUAL_LIVE_CORES = 2
 # This only ends a live job that hangs, so that the others are still reported.
 LIVE_LIMIT_S = 1200
 SHOWN_LINES = 200
@@ -30,6 +37,13 @@ class Job:
     # A build's program. The jobs after a failed build still run if this exists, so that they can show their own faults.
     makes: Path | None = None
     skipped_with: int | None = None  # The exit status by which it says that there was nothing to run.
+    background: bool = False  # It has no time limit and hardly writes, so it may run beneath live jobs.
+
+    def may_start(self, unfinished: "set[Job]") -> bool:
+        """`unfinished` are the jobs that are not live, and have not ended."""
+        if self.live and unfinished:
+            return self.cores <= USUAL_LIVE_CORES and all(other.background for other in unfinished)
+        return self.after not in unfinished
 
 
 @dataclass(frozen=True)
@@ -54,7 +68,9 @@ class Running:
         log.write_text(f"$ {job.command}\n")
         with log.open("a") as output:
             self.process = subprocess.Popen([*prefix, "bash", "-c", job.command], env=os.environ | width,
-                                            stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)
+                                            stdin=subprocess.DEVNULL, stdout=output, stderr=output,
+                                            process_group=None if job.background else 0,
+                                            start_new_session=job.background)
 
     def signal(self, number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -81,51 +97,58 @@ class Queue:
         self.logs = logs
         self.began = time.monotonic()
         self.outcomes: dict[Job, Outcome] = {}
+        self.synced = False
 
     def run(self, jobs: list[Job], slots: int) -> None:
         """`slots` is how many processes the jobs that are not live may run at once."""
         self.logs.mkdir(parents=True, exist_ok=True)
-        self.run_phase([job for job in jobs if not job.live], list(range(slots)), own_network=False)
-        if live := [job for job in jobs if job.live]:
-            os.sync()  # A replica's sync would otherwise wait behind what the compilers wrote.
-            cores = sorted(os.sched_getaffinity(0))
-            own_network = subprocess.run([*OWN_NETWORK, "true"], capture_output=True).returncode == 0
-            self.run_phase(live, cores, own_network)
-
-    def run_phase(self, waiting: list[Job], free: list[int], own_network: bool) -> None:
-        """`free` holds a place for each process that may run. A live job's places are its cores."""
-        places = len(free)
+        waiting = list(jobs)
         running: list[Running] = []
+        # Each job takes a place for each process that it may run. A live job's places are its cores.
+        places = {False: list(range(slots)), True: sorted(os.sched_getaffinity(0))}
         try:
             while waiting or running:
-                unfinished = {*waiting, *(each.job for each in running)}
-                for job in [job for job in waiting if job.after not in unfinished]:
-                    # Clusters that share a network could take each other's ports, so they run one at a time.
-                    wanted = places if job.live and not own_network else min(job.cores, places)
-                    if wanted > len(free):
-                        break
-                    waiting.remove(job)
-                    if started := self.start(job, free[:wanted], own_network):
-                        running.append(started)
-                        del free[:wanted]
+                unfinished = {job for job in [*waiting, *(each.job for each in running)] if not job.live}
+                for live in (False, True):
+                    for job in [job for job in waiting if job.live == live and job.may_start(unfinished)]:
+                        taken = {place for each in running if each.job.live == live for place in each.places}
+                        free = [place for place in places[live] if place not in taken]
+                        wanted = self.width(job, len(places[live]))
+                        if wanted > len(free):
+                            break
+                        waiting.remove(job)
+                        if started := self.start(job, free[:wanted]):
+                            running.append(started)
                 time.sleep(0.05)
                 for each in list(running):
                     if outcome := each.outcome():
                         running.remove(each)
-                        free[:] = sorted(free + each.places)
                         self.note(outcome)
         finally:
             for each in running:
                 each.signal(signal.SIGTERM)
                 self.note(Outcome(each.job, "FAILED", time.monotonic() - each.began, 0, each.log))
 
-    def start(self, job: Job, places: list[int], own_network: bool) -> Running | None:
+    @functools.cached_property
+    def has_networks(self) -> bool:
+        return subprocess.run([*OWN_NETWORK, "true"], capture_output=True).returncode == 0
+
+    def width(self, job: Job, places: int) -> int:
+        # Clusters that share a network could take each other's ports, so they run one at a time.
+        return places if job.live and not self.has_networks else min(job.cores, places)
+
+    def start(self, job: Job, places: list[int]) -> Running | None:
         log = self.logs / (re.sub(r"[^\w.]+", "-", job.name) + ".log")
         if job.after and job.after.makes and not job.after.makes.exists():
             log.write_text(f"It did not run, as there is no {job.after.makes}.\n")
             self.note(Outcome(job, "FAILED", 0, 0, log))
             return None
-        prefix = ["taskset", "--cpu-list", ",".join(map(str, places)), *OWN_NETWORK] if own_network else []
+        if job.live and not self.synced:
+            os.sync()  # A replica's sync would otherwise wait behind what the compilers wrote.
+            self.synced = True
+        prefix = IN_SPARE_TIME if job.background else []
+        if job.live and self.has_networks:
+            prefix = ["taskset", "--cpu-list", ",".join(map(str, places)), *OWN_NETWORK]
         return Running(job, places, prefix, log)
 
     def note(self, outcome: Outcome) -> None:

@@ -15,7 +15,9 @@ ALONE = sys.maxsize
 # Work with no time limit yields to the tests, whose commands have one.
 YIELDING = "nice -n 5"
 # g++ then collects its garbage only beyond 1 GiB, which saves a seventh of its time. See journal/ci-queue.md.
-ROOMY_COMPILER = 'CXXFLAGS="$CXXFLAGS --param=ggc-min-heapsize=1048576"'
+# The rest keeps the checkout's path out of what ccache compares, so that a fresh clone finds what another compiled.
+COMPILER = ('CXXFLAGS="$CXXFLAGS --param=ggc-min-heapsize=1048576 -fmacro-prefix-map=\'$PWD/=\'" '
+            'CCACHE_BASEDIR="$PWD" CCACHE_NOHASHDIR=1')
 # Files in each unit of a sanitized build. As one unit, tests/sim takes nine minutes, for which all else must wait.
 SANITIZED_BATCH = 20
 PYTEST = "/usr/bin/python3 -m pytest -q"
@@ -29,7 +31,7 @@ LIVE_FOLDERS = {"drivers", "live"}
 SIMULATIONS = {"consensus", "controller", "data_plane", "faults", "planner", "sim"}
 SLOW_FOLDERS = {"data_plane", "faults", "fuzz", "planner", "sim"}
 
-BUILD = Job("build", f"{ROOMY_COMPILER} {YIELDING} scripts/build --tests", CORES, makes=Path("build/heliostat"))
+BUILD = Job("build", f"{COMPILER} {YIELDING} scripts/build --tests", CORES, makes=Path("build/heliostat"))
 
 
 def test_folders() -> list[str]:
@@ -40,7 +42,8 @@ def unit_job(prefix: str, build: Job, folder: str, tree: str, options: str = "")
     command = f'ctest --test-dir {tree}/tests/{folder} --parallel "$JOBS" --output-on-failure --no-tests=error{options}'
     live = folder in LIVE_FOLDERS
     cores = 4 if live else QUARTER if folder in SLOW_FOLDERS else 2
-    return Job(f"{prefix} {folder}", command, cores, live, after=build)
+    background = folder in SIMULATIONS and build is not BUILD  # Sanitizers make these take minutes.
+    return Job(f"{prefix} {folder}", command, cores, live, after=build, background=background)
 
 
 def unit() -> Iterator[Job]:
@@ -67,7 +70,7 @@ def sanitized(name: str, sanitizers: str, folders: dict[str, str]) -> Iterator[J
     targets = " ".join(f"tests/{folder}/all" for folder in folders)
     # It does not yield, since the slowest tests wait for it.
     build = Job(f"build {name}",
-                f"{ROOMY_COMPILER} cmake -S . -B {tree} -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON "
+                f"export {COMPILER} && cmake -S . -B {tree} -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON "
                 f"-DCMAKE_UNITY_BUILD_BATCH_SIZE={SANITIZED_BATCH} -DHELIOSTAT_TESTS=ON "
                 f"-DHELIOSTAT_SANITIZE={sanitizers} && "
                 f'ninja -C {tree} -j "$JOBS" -k 0 heliostat {targets}',
@@ -99,7 +102,7 @@ def thread() -> Iterator[Job]:
 
 
 def seeds() -> Iterator[Job]:
-    yield Job("seeds", f'{YIELDING} build/fault_sim --seeds 5000 --jobs "$JOBS"', HALF, after=BUILD)
+    yield Job("seeds", 'build/fault_sim --seeds 5000 --jobs "$JOBS"', HALF, after=BUILD, background=True)
 
 
 def mutants() -> Iterator[Job]:
@@ -108,16 +111,16 @@ def mutants() -> Iterator[Job]:
 
 
 def debug() -> Iterator[Job]:
-    command = f"HELIOSTAT=build/heliostat {ROOMY_COMPILER} {YIELDING} scripts/check-debug-build"
+    command = f"HELIOSTAT=build/heliostat {COMPILER} {YIELDING} scripts/check-debug-build"
     yield Job("debug", command, QUARTER, after=BUILD)
 
 
 def lint() -> Iterator[Job]:
-    yield Job("lint", f"{YIELDING} scripts/lint", HALF)
+    yield Job("lint", "scripts/lint", HALF, background=True)
 
 
 def spec() -> Iterator[Job]:
-    yield Job("spec", f"{YIELDING} spec/check", QUARTER)
+    yield Job("spec", "spec/check", QUARTER, background=True)
 
 
 def lab() -> Iterator[Job]:

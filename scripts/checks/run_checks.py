@@ -31,13 +31,14 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def choose(options: argparse.Namespace) -> list[Job]:
-    """Gives the builds first, and then the other jobs, longest first."""
+    """Gives the builds first, and then the other jobs, longest first. Those of the background come last."""
     jobs = [job for name, group in GROUPS.items() if {name, "all"} & {*options.groups} for job in group()
             if re.search(options.match, job.name) and options.only in (None, "live" if job.live else "offline")]
     seconds = tomllib.loads(Path(__file__).with_name("seconds.toml").read_text())
     builds = [] if options.no_build else [job.after for job in jobs if job.after]
     # Among live jobs the wide ones lead, since cores stand idle while a wide job waits for enough of them.
     jobs.sort(key=lambda job: (job.cores if job.live else 0, seconds.get(job.name, USUAL_SECONDS)), reverse=True)
+    jobs.sort(key=lambda job: job.background)  # Live jobs need not wait for these.
     return [*dict.fromkeys(builds), *jobs]
 
 

@@ -56,3 +56,15 @@ def test_live_jobs_come_last_and_never_share_a_core(run):
               test -e compiled && mkdir $cores && sleep 0.1 && rmdir $cores"""
     live = [Job(f"live {count}", hold, 1 + count % 3, live=True) for count in range(6)]
     assert run(*live, Job("compiler", "sleep 0.1 && touch compiled", 1))[0]
+
+
+def test_background_jobs_yield_to_the_usual_live_ones_and_end_before_the_wide(run):
+    compute = """chrt --pid $$ | grep SCHED_IDLE &&
+                 timeout 100 sh -c 'until test -e usual; do sleep 0.1; done' && sleep 0.2 && touch end"""
+    assert run(Job("wide", "test -e end", 3, live=True), Job("usual", "touch usual", 2, live=True),
+               Job("background", compute, 1, background=True))[0]
+
+
+def test_a_failure_in_the_background_is_awaited_and_reported(run):
+    passed, printed = run(Job("live", "true", 1, live=True), Job("late", "sleep 0.5; false", 1, background=True))
+    assert not passed and printed.endswith("\n1 passed, 1 failed\n")
