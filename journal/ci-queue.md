@@ -86,4 +86,4 @@ A cold run was stopped after 37 minutes, on a shared machine, with those checks 
 
 For the last three of those 22 minutes, the machine waited for one or two processes. One unit of `src/experiment/fast` takes clang-tidy about ten minutes, even with 20 files. The debug check's link is one thread for most of its time.
 The compiler cache did not serve the sanitized builds in a new folder, probably because a unit names its sources by their whole paths.
-To reach 25 minutes, each file must compile and lint in about half the time. The message variant is the first thing to try.
+[Compiling](compile-time.md) and [the idle time](ci-overlap.md) were taken up next.
