@@ -19,5 +19,5 @@ The live recordings must still exercise their checks, and three episodes wait fo
 **What is less strict.** A forgery of a fresh recording also showed that the recording had a case for its check. The live tests now assert that for the untimed checks.
 They do not for timed checks, which they never judged. No episode awaits the cases of reservations, but two recordings each had 18 or more for each check.
 
-**Left open.** The timed check `lit_circuits_usable` is older than trials. Both recordings with outside agents broke it, 13 and 18 times. In the one case that was followed, a circuit was lit and unused for 4.8 s,
+**Left open at first,** and [since mended](../idle-circuits-and-stalls.md). The timed check `lit_circuits_usable` is older than trials. Both recordings with outside agents broke it, 13 and 18 times. In the one case that was followed, a circuit was lit and unused for 4.8 s,
 just after status had shown its removal as blocked. That fits a trial, for which the manual allows 5 s. The history does not record trials, so the check cannot excuse them yet. No test runs it on a fresh recording.

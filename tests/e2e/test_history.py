@@ -10,7 +10,7 @@ pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
-    "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"
+    "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut stalls"
 ).split()
 ELSEWHERE = EXTRA_CHECKS | LINK_CHECKS | MAINTENANCE_CHECKS | OVERLOAD_CHECKS | RESERVATION_CHECKS
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'

@@ -5,7 +5,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from history_support import EXTRA_CHECKS, catches, judge, record, unexercised, update, violations
+from history_support import EXTRA_CHECKS, catches, judge, judge_stored, record, unexercised, update, violations
 
 pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
@@ -89,6 +89,20 @@ def idle_circuits(forgery):
     update(forgery.of("device"), lit=[[0, 1]])
 
 
+def rest_for_good(forgery):
+    """A trial never ends: a pin wants the port of an idle circuit throughout, and there is always a majority."""
+    idle_circuits(forgery)
+    (setup,) = forgery.of("setup")
+    for spine in setup["spines"]["demand_aware"]:
+        pin = {"id": -spine, "verb": "pin", "circuit": [spine, 0, 2]}
+        forgery.events.append({**forgery.of("request")[0], "request": pin, "reply": {"outcome": "committed"}})
+
+
+def rest_unasked(forgery):
+    """The recording's trials take place although nobody has asked for their ports."""
+    update(forgery.of("request"), type="ignored")
+
+
 # A fault that the product might have, the check that must catch it, the recording, and the forgery.
 FORGERIES = [
     ("survivors that forget schedules", "schedules_kept", "forced", forget_everything),
@@ -102,6 +116,8 @@ FORGERIES = [
     ("no recall", "dead_devices_recalled", "drivers", lambda f: update(f.of("use"), end=f.events[-1]["end"])),
     ("a refusal", "agents_never_refused", "drivers", lambda f: update(f.of("connection")[:1], refusal="no")),
     ("lost confirmations", "lit_circuits_usable", "drivers", idle_circuits),
+    ("endless trials", "lit_circuits_usable", "drivers", rest_for_good),
+    ("trials for no request", "lit_circuits_usable", "drivers", rest_unasked),
     ("a device that needs its agent", "devices_outlast_agents", "drivers", move_with_no_agents),
     ("a device left empty", "rebooted_devices_restored", "drivers", stay_dark_after_reboot),
     ("a device that strays", "optics_follow", "drivers", lambda f: update(f.of("device"), lit=[[0, 0]])),
@@ -112,6 +128,12 @@ FORGERIES = [
 @pytest.mark.parametrize("check, name, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
 def test_a_forged_history_is_caught(tmp_path, check, name, forge):
     assert catches(name, tmp_path, forge, check)
+
+
+@pytest.mark.parametrize("name", RECORDINGS)
+def test_a_trial_is_no_idle_circuit(name):
+    verdict = judge_stored(name)["lit_circuits_usable"]
+    assert verdict["cases"] and not verdict["violations"]
 
 
 def test_every_extra_check_has_a_forgery():

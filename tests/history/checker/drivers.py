@@ -6,10 +6,13 @@ from collections import defaultdict
 
 from .check import check, expect
 from .majority import CIRCUITS_BACK_S
+from .registers import effect, with_verb
 
 # What a process sent just before it died has arrived, and taken effect, within this time.
 IN_FLIGHT_S = 0.5
 USABLE_S = 2
+# Before a circuit is taken away, its ToR may be told to send nothing on it for so long, as a trial.
+TRIAL_S = 5
 
 
 def looks_by_spine(history):
@@ -107,22 +110,45 @@ def admitted(history, spine, time):
     return any(each["spine"] == spine and each["serving"] for reply in statuses for each in reply.get("switches", []))
 
 
+def requested_circuits(history):
+    """Each circuit that a schedule or a pin asks for, with the time in which that request may have been under way."""
+    for request, attempts in with_verb(history, "schedule", "pin"):
+        steps = request.get("steps", [])
+        circuits = [(step["spine"], *pair) for step in steps for pair in step["connect"]] or [request["circuit"]]
+        yield from ((*circuit, *effect(history, attempts, ("done", "replaced", "invalid"))) for circuit in circuits)
+
+
 @check(4, timed=True)
 def lit_circuits_usable(history):
-    """An outside agent gets to use a circuit that stays lit for 2 s, with or without a majority."""
+    """An outside agent gets to use a circuit that stays lit for 2 s, with or without a majority. A trial adds 5 s."""
     used = defaultdict(list)
     for use in history["use"]:
         used[use["spine"], use["src"], use["dst"]].append(use)
-    for spine, looks in looks_by_spine(history).items() if history["connection"] else []:
+    requested, leaderless = list(requested_circuits(history)), history.without_majority()
+
+    def idle(spine, src, dst, start, end):
+        lit = all([src, dst] in look["lit"] for look in between(all_looks[spine], start, end))
+        return lit and not any(use["start"] < end and start < use["end"] for use in used[spine, src, dst])
+
+    def may_be_on_trial(spine, src, dst, start, end):
+        """It takes a leader, and a request that wants one of the circuit's ports for another."""
+        return not any(since < start and end < until for since, until in leaderless) and any(
+            on == spine and (src == other_src) != (dst == other_dst) and since < end and start < until
+            for on, other_src, other_dst, since, until in requested)
+
+    all_looks = looks_by_spine(history)
+    for spine, looks in all_looks.items() if history["connection"] else []:
         for start in range(int(looks[0]["start"]) + 1, int(looks[-1]["start"]) - USABLE_S):
             end = start + USABLE_S
-            hit, seen = history.disturbed(start - CIRCUITS_BACK_S, end), between(looks, start, end)
-            if not seen or f"switch:{spine}" in hit or not admitted(history, spine, start):
+            seen = between(looks, start, end)
+            if not seen or not admitted(history, spine, start):
                 continue
             for src, dst in set.intersection(*(set(map(tuple, look["lit"])) for look in seen)):
-                if not hit.intersection(map(history.host_of, (src, dst))):  # A dead receiver takes nothing.
-                    sound = any(use["start"] < end and start < use["end"] for use in used[spine, src, dst])
-                    yield expect(sound, seen[0], f"{src}->{dst} on spine {spine} is lit and idle for {USABLE_S} s")
+                since = start - TRIAL_S * may_be_on_trial(spine, src, dst, start, end)
+                needed = {f"switch:{spine}", *map(history.host_of, (src, dst))}  # A dead receiver takes nothing.
+                if not needed & history.disturbed(since - CIRCUITS_BACK_S, end):
+                    yield expect(not idle(spine, src, dst, since, end), seen[0],
+                                 f"{src}->{dst} on spine {spine} is lit and idle for {end - since} s")
 
 
 @check(4)

@@ -78,9 +78,10 @@ class History:
     def voters_at(self, time):
         return [self.setup, *(event for event in self["voters"] if event["end"] <= time)][-1]["voters"]
 
-    def disturbed(self, start, end, actions=BREAKS):
+    def disturbed(self, start, end, actions=BREAKS, shortest_pause_s=0):
         """The nodes that may have been out of service between the two. A device or an agent takes its node out."""
-        nodes = {out.node for out in self.outages if out.action in actions and out.start <= end and start <= out.end}
+        outages = [out for out in self.outages if out.action != "pause" or out.end - out.start >= shortest_pause_s]
+        nodes = {out.node for out in outages if out.action in actions and out.start <= end and start <= out.end}
         nodes |= {":".join(node.split(":")[:2]) for node in nodes}  # One of a spine's devices stands for all.
         return nodes | {node.replace("device", "switch").replace("agent", "tor") for node in nodes}
 

@@ -19,6 +19,8 @@ INCOMPLETE = "the record is incomplete: "
 ALWAYS_ON = ("static", "rotor")
 FAULT_CAUSES = ("lease_expired", "switch_down", "tor_down", "link_lost", "no_route")
 PORT_CAUSES = {"flapping": "switch_down", "losing packets": "link_lost"}
+# A shorter pause is well within `quiet_after_ms`, so it only delays traffic, and excuses no loss.
+HARMLESS_PAUSE_S = 0.1
 
 
 @check(1)
@@ -142,7 +144,7 @@ def only_committed_circuits(history):
 def out_during(history, probe, kinds):
     """The hosts, and the spines of those kinds, that may have been out of service."""
     spines = {f"switch:{spine}" for kind in kinds for spine in history.setup["spines"][kind]}
-    disturbed = history.disturbed(probe["start"] - RECONNECT_S, probe["end"])
+    disturbed = history.disturbed(probe["start"] - RECONNECT_S, probe["end"], shortest_pause_s=HARMLESS_PAUSE_S)
     return {node for node in disturbed if node in spines or node.startswith(("tor", "gateway"))}
 
 
@@ -305,7 +307,7 @@ def drops_have_cause(history):
     A bad port drops at most its share of what its circuits can have carried while it was bad.
     """
     for replay in history.answered("replay"):
-        disturbed = history.disturbed(replay["start"] - RECONNECT_S, replay["end"])
+        disturbed = history.disturbed(replay["start"] - RECONNECT_S, replay["end"], shortest_pause_s=HARMLESS_PAUSE_S)
         if not any(node.startswith(("tor", "switch", "gateway")) for node in disturbed):
             counts = replay["reply"]["bytes"]
             most = dict.fromkeys(FAULT_CAUSES, 0)

@@ -21,6 +21,7 @@ EPISODES = (
     "full_disk",
     "hand_over",
     "hiccups",
+    "stalls",
     "majority_returns",
     "forgetful_majority",
     "power_cut",
@@ -155,6 +156,19 @@ class Nemesis:
                 time.sleep(self._rng.uniform(0.01, 0.08))
                 self._mend([name])
             time.sleep(self._rng.uniform(0, 0.3))
+
+    def stalls(self):
+        """Pauses nodes of every role briefly, several at once and over and over, as busy virtual machines do."""
+        roles = [self._cluster.named(role) for role in ("collector", "switch", "tor", "gateway")]
+        for _ in range(3):
+            groups = [[self._leader()], self._voters, *filter(None, roles)]
+            for turn in range(2 * len(groups)):
+                stalled = [groups[turn % len(groups)], *self._rng.sample(groups, self._rng.randint(0, 2))]
+                for name in dict.fromkeys(map(self._rng.choice, stalled)):
+                    self._break(name, "pause")
+                time.sleep(self._rng.uniform(0.005, 0.06))
+                self._mend()
+                time.sleep(self._rng.uniform(0, 0.1))
 
     def replace_replica(self):
         self._add(self._rng.choice(self._spares()))
