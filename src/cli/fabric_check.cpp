@@ -2,6 +2,8 @@
 
 #include "cli/fabric_command.h"
 #include "fabric/key_units.h"
+#include "fabric/rack_classes.h"
+#include "fabric/range_list.h"
 #include "fabric/survey.h"
 
 namespace heliostat {
@@ -35,12 +37,40 @@ std::vector<std::string> warnings(const Fabric& fabric, const FabricSurvey& foun
   return texts;
 }
 
+nlohmann::ordered_json amount_json(std::optional<double> amount) {
+  return amount ? nlohmann::ordered_json(*amount) : nlohmann::ordered_json();
+}
+
 nlohmann::ordered_json cost_json(const FabricCost& cost) {
-  nlohmann::ordered_json json = {{"price", nullptr}, {"watts", nullptr}};
-  if (cost.price) json["price"] = *cost.price;
-  if (cost.watts) json["watts"] = *cost.watts;
+  nlohmann::ordered_json json = {{"price", amount_json(cost.price)}, {"watts", amount_json(cost.watts)}};
   for (const PortKind kind : all_values<PortKind>()) json["ports"][name_of(kind)] = cost.ports[kind];
   return json;
+}
+
+// When all ToRs send.
+Rate through_core(const Fabric& fabric, const RackClass& racks) {
+  return std::min(fabric.packet_speed(racks), sure_core_share(fabric));
+}
+
+nlohmann::ordered_json packet_json(const Fabric& fabric, const RackClass& racks) {
+  return {{"mbps", fabric.packet_speed(racks).value}, {"core_share_mbps", through_core(fabric, racks).value}};
+}
+
+nlohmann::ordered_json classes_json(const Fabric& fabric) {
+  nlohmann::ordered_json all = nlohmann::ordered_json::array();
+  for (const RackClass& racks : fabric.classes.all()) {
+    const ClassCost cost = cost_of(fabric, racks);
+    all.push_back({{"name", racks.name},
+                   {"tors", ends_of(racks.tors)},
+                   {"tor_count", racks.size()},
+                   {"demand_aware_spines", spine_ranges(fabric, racks)},
+                   {"packet", packet_json(fabric, racks)},
+                   {"uplinks",
+                    {{"count", cost.uplinks},
+                     {"price", amount_json(cost.price)},
+                     {"watts", amount_json(cost.watts)}}}});
+  }
+  return all;
 }
 
 void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
@@ -53,7 +83,7 @@ void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vect
         {"cycle_ns", found.rotor_cycle.count()},
         {"mbps", found.rotor_rate.value},
         {"waiting_bytes", found.rotor_waiting.value}}},
-      {"packet", {{"mbps", fabric.packet.speed.value}, {"core_share_mbps", fabric.core_share().value}}},
+      {"packet", packet_json(fabric, RackClass())},
       {"demand_aware",
        {{"duplex", fabric.demand_aware.duplex},
         {"devices", equipment.devices},
@@ -65,6 +95,7 @@ void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vect
           {"mean", equipment.mean_spines},
           {"most", equipment.most_spines},
           {"share_with_none", share_with_no_spine(equipment)}}}}},
+      {"classes", classes_json(fabric)},
       {"cost", cost_json(found.cost)},
       {"warnings", warnings(fabric, found)},
       {"notes", notes}};
@@ -81,6 +112,18 @@ void print_equipment(const Fabric& fabric, const EquipmentSurvey& found) {
                                                found.most_spines, found.mean_spines);
   fmt::print("{:<12}  {} can use {} of these spines\n", "",
              all ? "each pair" : fmt::format("each of {} sampled pairs", found.pairs), spines);
+}
+
+std::string describe_packet_link(const Fabric& fabric, const RackClass& racks) {
+  return fmt::format("{} Gb/s a ToR each way, and {} when all send",
+                     in_unit(fabric.packet_speed(racks).value, gbps(1).value),
+                     in_unit(through_core(fabric, racks).value, gbps(1).value));
+}
+
+void print_class(const Fabric& fabric, const RackClass& racks) {
+  fmt::print("{:<12}  {}: {} ToRs, on {} of the {} demand-aware spines{}\n", "class", racks.name,
+             racks.size(), fabric.demand_aware_port_count(racks), fabric.demand_aware.spines,
+             fabric.packet.exists() ? "; packet " + describe_packet_link(fabric, racks) : "");
 }
 
 void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
@@ -101,10 +144,8 @@ void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vect
     }
   }
   if (found.equipment.devices > 0) print_equipment(fabric, found.equipment);
-  if (const PacketNetwork& packet = fabric.packet; packet.exists()) {
-    fmt::print("{:<12}  {} Gb/s a ToR each way, and {} when all send\n", "packet",
-               in_unit(packet.speed.value, gbps(1).value), in_unit(fabric.core_share().value, gbps(1).value));
-  }
+  if (fabric.packet.exists()) fmt::print("{:<12}  {}\n", "packet", describe_packet_link(fabric, RackClass()));
+  for (const RackClass& racks : fabric.classes.all()) print_class(fabric, racks);
   if (found.cost.price) fmt::print("{:<12}  {:.0f}\n", "price", *found.cost.price);
   if (found.cost.watts) fmt::print("{:<12}  {:.1f} kW\n", "power", *found.cost.watts / 1000);
   for (const std::string& text : warnings(fabric, found)) fmt::print("Warning: {}.\n", text);

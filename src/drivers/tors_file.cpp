@@ -70,11 +70,13 @@ void read_links(const TomlValue& table, RealTor& tor) {
   table["bypass_filters"].read(tor.bypass_filters);
 }
 
-void check_links(const TomlValue& entry, const RealTor& tor, std::size_t spines) {
+void check_links(const TomlValue& entry, const RealTor& tor, const Fabric& fabric, TorId id) {
+  const std::int64_t spines = fabric.demand_aware_port_count(fabric.classes.of(id));
   if (tor.static_interfaces.empty()) entry["static_interfaces"].reject("needs at least one interface");
-  if (tor.circuit_interfaces.size() != spines)
-    entry["circuit_interfaces"].reject(
-        fmt::format("needs one for each of the {} demand-aware spines", spines));
+  if (std::ssize(tor.circuit_interfaces) != spines)
+    entry["circuit_interfaces"].reject(fmt::format("needs one for each of the {} demand-aware spines{}",
+                                                   spines,
+                                                   fabric.classes.of(id).ports ? " of its class" : ""));
   std::set<std::string> names;
   for (const auto* list : {&tor.static_interfaces, &tor.circuit_interfaces}) {
     for (const std::string& name : *list) {
@@ -110,7 +112,7 @@ Result<RealTors> load_tors(const std::filesystem::path& path, const Site& site) 
     read_links(entry, tor);
     std::string socket;
     entry["socket"].read(socket);
-    if (socket.empty()) check_links(entry, tor, fabric.demand_aware.spines);
+    if (socket.empty()) check_links(entry, tor, fabric, TorId(id));
     if (!socket.empty()) tor.socket = path.parent_path() / socket;
   }
   HELIO_TRY(file.finish());

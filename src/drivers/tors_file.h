@@ -16,7 +16,7 @@ struct RealTor {
   std::filesystem::path socket;                // Of an outside agent. If empty, the ToR has the Linux driver.
   std::vector<std::string> prefixes;           // Of its servers, such as 10.1.0.0/16. No two overlap.
   std::vector<std::string> static_interfaces;  // Where its routes send what is for other ToRs.
-  std::vector<std::string> circuit_interfaces;  // One for each demand-aware spine.
+  std::vector<std::string> circuit_interfaces;  // One for each demand-aware spine that it is cabled to.
   Duration drain = 1ms;  // The longest from a packet's reaching the card to the switch.
   // It sends over other pairs' circuits, and relays what others send so. In the lab a pair with no circuit
   // then gets several times as much. It is off because a firewall that drops transit would lose packets

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "fabric/rack_classes.h"
+
 namespace heliostat {
 
 CablingChecks::CablingChecks(const Fabric& fabric, std::string name)
@@ -23,6 +25,7 @@ Result<> CablingChecks::add_end(const Fibre& fibre, bool start, std::uint64_t li
   const auto& [tor, at] = start ? fibre.from : fibre.to;
   Spine& spine = spines_[fibre.spine];
   if (tor != kNoTor) {
+    HELIO_TRY(check_has_port(fabric_, fibre.spine, tor));
     if (const std::uint64_t earlier = std::exchange(spine.tors[tor].*side, line); earlier != 0) {
       return bad_input("ToR {} already has a fibre {} spine {}, on line {}", tor, start ? "to" : "from",
                        fibre.spine, earlier);
@@ -56,7 +59,7 @@ Result<> CablingChecks::check_tors_of(SpineId spine, std::uint64_t last_line) co
   const Spine& own = spines_[spine];
   if (own.tors.empty())
     return bad_input("{}:{}: the list ends with no fibre of spine {}", name_, last_line, spine);
-  for (const TorId tor : own.tors.ids()) {
+  for (const TorId tor : tors_on(fabric_, spine)) {
     const auto [sends, receives] = own.tors[tor];
     if (sends == 0 && receives == 0) {
       return bad_input("{}:{}: the fibres of spine {} end here, with none for ToR {}", name_, own.last_line,

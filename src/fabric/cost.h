@@ -9,6 +9,13 @@
 
 namespace heliostat {
 
+// The uplinks of one class's racks, to spines of every kind and to the packet network.
+struct ClassCost {
+  std::int64_t uplinks = 0;
+  std::optional<double> price;
+  std::optional<double> watts;
+};
+
 struct FabricCost {
   EnumArray<PortKind, std::int64_t> ports;
   // Each is empty if the file gives no such figure for any port that the fabric has.
@@ -19,5 +26,6 @@ struct FabricCost {
 };
 
 FabricCost cost_of(const Fabric& fabric);
+ClassCost cost_of(const Fabric& fabric, const RackClass& racks);
 
 }  // namespace heliostat

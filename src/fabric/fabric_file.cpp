@@ -6,6 +6,8 @@
 #include "fabric/absent_tors.h"
 #include "fabric/cabling_file.h"
 #include "fabric/cabling_patterns.h"
+#include "fabric/class_file.h"
+#include "fabric/range_list.h"
 #include "fabric/retired_keys.h"
 #include "fabric/setting_list.h"
 #include "fabric/toml_file.h"
@@ -26,7 +28,7 @@ struct KeyReader {
   void operator()(std::string_view name, auto& field, std::string_view /*meaning*/) const {
     table[name].read(field);
   }
-  // read_cabling() does this, once the ToRs and spines are known.
+  // read_cabling() does this, once the ToRs, spines and classes are known.
   void operator()(std::string_view /*name*/, CablingChoice& /*field*/, std::string_view /*meaning*/) const {}
   void operator()(std::string_view name, auto& field, auto lowest, auto highest,
                   std::string_view /*meaning*/) const {
@@ -105,20 +107,7 @@ void read_own_matchings(const TomlValue& root, Fabric& fabric) {
 }
 
 void read_absent_tors(const TomlValue& list, Fabric& fabric) {
-  for (const TomlValue& item : list.items()) {
-    const std::vector<TomlValue> ends = item.items();
-    if (ends.size() != 2) return item.reject("a range is its first and last ToR, as in [[12, 15]]");
-    std::size_t first = 0;
-    std::size_t last = 0;
-    ends[0].read(first, 0, fabric.tors - 1);
-    ends[1].read(last = first, first, fabric.tors - 1);
-    fabric.absent.push_back({TorId(first), TorId(last)});
-  }
-  std::ranges::sort(fabric.absent);
-  const auto overlap = std::ranges::adjacent_find(
-      fabric.absent, [](TorRange one, TorRange next) { return next.first <= one.last; });
-  if (overlap != fabric.absent.end())
-    return list.reject(fmt::format("ToR {} is in two ranges", overlap[1].first));
+  fabric.absent = read_tor_ranges(list, fabric.tors);
   if (const std::size_t most = std::min(kMostDrains, fabric.tors - 2);
       absent_tors_of(fabric).parts.size() > most)
     list.reject(fmt::format("at most {} of these ToRs can be absent", most));
@@ -231,6 +220,7 @@ Result<Fabric> read_fabric(const TomlFile& file, const FabricFolder& folder, std
   if (tors) fabric.tors = static_cast<std::size_t>(*tors);
   read_own_matchings(root, fabric);
   read_absent_tors(root["absent_tors"], fabric);
+  read_classes(root["class"], fabric);
   read_cabling(root["demand_aware"], folder, fabric);
   refuse_contradictions(root, fabric);
   HELIO_TRY(file.finish());  // Only sound matchings may reach the topology.

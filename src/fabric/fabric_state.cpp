@@ -20,6 +20,7 @@ DrainSet counterparts(const DrainSet& drains, const Fabric& from, const Fabric& 
   for (const auto& [spine, tor, device] : drains.parts) {
     const std::optional<SpineId> own = spine ? counterpart(*spine, from, to) : std::nullopt;
     if ((spine && !own) || (tor && tor->value >= to.tors)) continue;
+    if (own && tor && !to.has_port(*own, *tor)) continue;
     if (device && own && spine && (own != spine || fibres_of(from, *spine) != fibres_of(to, *own))) continue;
     found.set({own, tor, device}, true);
   }
@@ -84,7 +85,8 @@ class WiringFiller {
   [[nodiscard]] bool fits(const Circuit& circuit) const {
     const Matching& matching = wiring_[circuit.spine];
     const BundleId bundle = cabling_.bundle(circuit);
-    return matching.dst_of(circuit.src) == kNoTor && matching.src_of(circuit.dst) == kNoTor &&
+    return cabling_.has_port(circuit.spine, circuit.src) && cabling_.has_port(circuit.spine, circuit.dst) &&
+           matching.dst_of(circuit.src) == kNoTor && matching.src_of(circuit.dst) == kNoTor &&
            fibres_used_[bundle] < cabling_.capacity(bundle);
   }
 

@@ -1,6 +1,10 @@
 // The writing half of fabric_file.h.
+#include <fmt/ranges.h>
+
 #include "fabric/cabling_file.h"
+#include "fabric/class_file.h"
 #include "fabric/fabric_file.h"
+#include "fabric/range_list.h"
 #include "fabric/toml_file.h"
 
 namespace heliostat {
@@ -18,9 +22,8 @@ class FabricWriter {
   std::string write(const Fabric& fabric) {
     add("version", fmt::to_string(kFabricFileVersion), "Version of this format");
     Fabric::keys(fabric, *this);
-    const auto ends = [](TorRange range) { return fmt::format("[{}, {}]", range.first, range.last); };
     if (annotate_ || !fabric.absent.empty()) {
-      add("absent_tors", fmt::format("[{}]", fmt::join(fabric.absent | std::views::transform(ends), ", ")),
+      add("absent_tors", fmt::format("{}", ends_of(fabric.absent)),
           "Ranges of ToRs that are not installed yet, such as [[12, 15]]; a new cluster starts with them "
           "drained");
     }
@@ -31,6 +34,7 @@ class FabricWriter {
         if (!settings.matchings.empty()) text_ += "matchings = " + nested_list(settings.matchings, 0) + "\n";
       }
     });
+    text_ += annotate_ && fabric.classes.empty() ? std::string(class_example()) : classes_to_toml(fabric);
     return std::move(text_);
   }
 

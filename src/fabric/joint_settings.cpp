@@ -8,7 +8,8 @@ JointSettings JointSettings::of(const Fabric& fabric) {
   std::vector<Setting> wiring = list_settings(fabric);
   std::erase_if(wiring, [](const Setting& each) {
     return !each.name.starts_with("static.") && !each.name.starts_with("rotor.") &&
-           each.name != "demand_aware.ports" && each.name != "demand_aware.cabling";
+           each.name != "demand_aware.ports" && each.name != "demand_aware.cabling" &&
+           each.name != kClassSetting;
   });
   const ControlSettings& control = fabric.control;
   return {.heartbeat = control.heartbeat(),
@@ -32,7 +33,7 @@ std::string_view clashing_keys(const JointSettings& leading, const JointSettings
   if (theirs.idle_report_period() >= leading.stale_after) return "stale_after_ms";
   // A one-way switch can light both halves of a duplex circuit, but a duplex switch cannot light one alone.
   if (others.duplex && !leading.duplex) return "duplex";
-  return others.wiring == leading.wiring ? "" : "ports, cabling, [static] or [rotor]";
+  return others.wiring == leading.wiring ? "" : "ports, cabling, [static], [rotor] or [[class]]";
 }
 
 }  // namespace heliostat

@@ -19,6 +19,26 @@ std::string checksum_text(const auto& value) {
   return fmt::format("(checksum {:08x})", checksum_of_encoded(value));
 }
 
+// The ports and speeds of the racks that have their own. Names and prices are nothing to a cluster.
+std::vector<std::int64_t> differences_of_classes(const Fabric& fabric) {
+  std::vector<std::int64_t> numbers;
+  if (fabric.classes.empty()) return numbers;
+  const auto equipment = [&](const RackClass& racks) {
+    return std::tuple(fabric.demand_aware_ports(racks), fabric.circuit_rate(racks),
+                      fabric.packet_speed(racks));
+  };
+  const auto usual = equipment(RackClass());
+  auto before = usual;
+  for (const TorId tor : id_range<TorId>(0, fabric.tors + 1)) {
+    const auto own = equipment(fabric.classes.of(tor));
+    if (std::exchange(before, own) == own) continue;
+    const auto& [ports, circuit, packet] = own;
+    numbers.insert(numbers.end(), {tor.value, circuit.value, packet.value});
+    numbers.insert(numbers.end(), ports.words.begin(), ports.words.end());
+  }
+  return numbers;
+}
+
 // Visits the keys of one section after another.
 struct SettingLister {
   void operator()(std::string_view name, const auto& field, std::string_view /*meaning*/) {
@@ -55,6 +75,8 @@ std::vector<Setting> list_settings(const Fabric& fabric) {
     Settings::keys(section, lister);
     if constexpr (requires { section.matchings; }) lister.add("matchings", checksum_text(section.matchings));
   });
+  if (const std::vector<std::int64_t> classes = differences_of_classes(fabric); !classes.empty())
+    lister.settings.push_back({std::string(kClassSetting), checksum_text(classes)});
   return std::move(lister.settings);
 }
 
@@ -77,12 +99,16 @@ std::uint32_t checksum_of_fixed(const Fabric& fabric) {
 
 std::string value_of(const std::vector<Setting>& settings, std::string_view name) {
   const auto found = std::ranges::find(settings, name, &Setting::name);
-  return found == settings.end() ? "" : found->value;
+  if (found != settings.end()) return found->value;
+  return name == kClassSetting ? "none" : "";
 }
 
 std::vector<Setting> settings_unlike(const std::vector<Setting>& settings,
                                      const std::vector<Setting>& reference) {
   std::vector<Setting> unlike = settings;
+  // A list of all settings, as one with `tors` is, leaves out the classes if it has none.
+  if (!value_of(settings, "tors").empty() && std::ranges::count(settings, kClassSetting, &Setting::name) == 0)
+    unlike.push_back({std::string(kClassSetting), value_of(settings, kClassSetting)});
   std::erase_if(unlike, [&](const Setting& own) { return own.value == value_of(reference, own.name); });
   return unlike;
 }

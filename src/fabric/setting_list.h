@@ -14,12 +14,16 @@ struct Setting {
   std::string value;  // In the unit of its name. For own matchings or fibres, a checksum.
 };
 
+// A checksum of how racks differ in their ports and speeds. It is listed only if some do, so that other
+// fabrics keep the checksums that earlier releases stored.
+inline constexpr std::string_view kClassSetting = "class";
+
 // The settings that a live cluster uses: all but those of [rehearsal] and [cost].
 std::vector<Setting> list_settings(const Fabric& fabric);
 // Below 2^32, so that a metric holds it exactly.
 std::uint32_t checksum_of(const std::vector<Setting>& settings);
 
-// The value of a setting in a list. Empty if the list lacks it.
+// The value of a setting in a list. Empty if the list lacks it, but "none" for the classes.
 std::string value_of(const std::vector<Setting>& settings, std::string_view name);
 // Those of `settings` whose values differ from `reference`.
 std::vector<Setting> settings_unlike(const std::vector<Setting>& settings,

@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "fabric/cabling.h"
 #include "fabric/key_units.h"
+#include "fabric/rack_classes.h"
 #include "fabric/static_router.h"
 
 namespace heliostat {
@@ -39,7 +40,7 @@ EquipmentSurvey survey_equipment(const Fabric& fabric) {
   EquipmentSurvey found{.devices = cabling.device_count(), .fewest_spines = spines.size()};
   for (const BundleId bundle : id_range<BundleId>(0, cabling.bundle_count()))
     found.fibres_between_devices += cabling.fibres(bundle).size();
-  found.fibres = 2 * fabric.tors * spines.size() + found.fibres_between_devices;
+  found.fibres = 2 * demand_aware_uplinks(fabric) + found.fibres_between_devices;
 
   std::size_t total_spines = 0;
   sample_pairs(fabric.tors, [&](TorId src, TorId dst) {
@@ -83,11 +84,15 @@ FabricSurvey survey(const Fabric& fabric) {
 }
 
 std::optional<std::string> limit_of_servers(const Fabric& fabric) {
-  const Rate uplinks =
-      fabric.fallback_rate() + fabric.link * static_cast<std::int64_t>(fabric.demand_aware.spines);
+  const Rate uplinks = fabric.most_of_any_rack([&](const RackClass& racks) {
+    return fabric.static_and_rotor_rate() + fabric.packet_speed(racks) +
+           fabric.circuit_rate(racks) * fabric.demand_aware_port_count(racks);
+  });
   if (fabric.servers >= uplinks) return std::nullopt;
-  return fmt::format("servers_gbps = {} limits each ToR, whose uplinks could carry {} Gb/s",
-                     in_unit(fabric.servers.value, gbps(1).value), in_unit(uplinks.value, gbps(1).value));
+  return fmt::format("servers_gbps = {} limits {}, whose uplinks could carry {} Gb/s",
+                     in_unit(fabric.servers.value, gbps(1).value),
+                     fabric.classes.empty() ? "each ToR" : "the fastest ToRs",
+                     in_unit(uplinks.value, gbps(1).value));
 }
 
 }  // namespace heliostat

@@ -4,13 +4,26 @@
 
 #include "fabric/fabric_file.h"
 #include "fabric/toml_file.h"
+#include "formats/text/fields.h"
 
 namespace heliostat {
 namespace {
 
+// Classes name spines by number, and other counts of spines give other numbers. With the count set before the
+// file is written, each class keeps its places among the demand-aware spines.
+void renumber_spines(Fabric& fabric, std::string_view key, std::string_view value) {
+  const Result<std::int64_t> count = parse_whole(value, kMaxDemandAwareSpines);
+  if (!count) return;
+  const auto spines = static_cast<std::size_t>(*count);
+  if (key == "static.spines") fabric.statics.spines = spines;
+  if (key == "rotor.spines") fabric.rotors.spines = spines;
+  if (key == "demand_aware.spines") fabric.demand_aware.spines = spines;
+}
+
 // Going through the file's text gives every key the units, ranges and checks that it has there.
 Result<Fabric> with_setting(Fabric fabric, const std::string& key, const std::string& value) {
   if (key == "demand_aware.cabling") fabric.demand_aware.cabling = {};  // Own fibres would take many lines.
+  renumber_spines(fabric, key, value);
   std::vector<std::string> lines;
   boost::split(lines, to_toml(fabric), boost::is_any_of("\n"));
   std::string section;

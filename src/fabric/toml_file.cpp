@@ -67,6 +67,8 @@ TomlValue::TomlValue(TomlDocument& document, const void* node, std::string name,
       name_(std::move(name)),
       line_(node == nullptr ? line : std::max<std::size_t>(as_node(node).source().begin.line, 1)) {}
 
+bool TomlValue::is_list() const { return present() && as_node(node_).is_array(); }
+
 TomlValue TomlValue::operator[](std::string_view key) const {
   const toml::node* member = nullptr;
   if (const toml::table* table = present() ? as_node(node_).as_table() : nullptr) {

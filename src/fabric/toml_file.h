@@ -29,6 +29,7 @@ struct TomlDocument;
 class TomlValue {
  public:
   [[nodiscard]] bool present() const { return node_ != nullptr; }
+  [[nodiscard]] bool is_list() const;
   // A member of a table. Asking for it makes the key known.
   [[nodiscard]] TomlValue operator[](std::string_view key) const;
   // Lets a table hold this key, which nobody reads, and says whether it does.

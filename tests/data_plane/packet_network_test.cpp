@@ -193,6 +193,49 @@ TEST(PacketNetwork, WithNoWordFromTheLinkModelStaysWithinItsCore) {
   EXPECT_NEAR(ratio(rig.delivered(), kPacketSpeed * 100ms * 2), 1, 0.05);
 }
 
+// ToRs 0 and 1 are four times as fast as the rest, and ToRs 2 and 3 half as fast.
+Fabric with_three_speeds(std::size_t tors, std::int64_t oversubscription = 1) {
+  Fabric fabric = with_packet_network(tors, oversubscription);
+  fabric.classes.add({.name = "fast", .tors = {{TorId(0), TorId(1)}}, .packet = kPacketSpeed * 4});
+  fabric.classes.add({.name = "slow", .tors = {{TorId(2), TorId(3)}}, .packet = kPacketSpeed / 2});
+  return fabric;
+}
+
+TEST(PacketNetwork, APairOfTwoClassesGetsItsSlowerLink) {
+  for (const int tors : {8, 130}) {
+    const Fabric fabric = with_three_speeds(tors);
+    for (const auto& [src, dst, rate] : std::vector<std::tuple<int, int, Rate>>{{0, 1, kPacketSpeed * 4},
+                                                                                {0, 5, kPacketSpeed},
+                                                                                {5, 0, kPacketSpeed},
+                                                                                {0, 2, kPacketSpeed / 2},
+                                                                                {2, 0, kPacketSpeed / 2}}) {
+      SCOPED_TRACE(fmt::format("{} to {} of {}", src, dst, tors));
+      expect_delivered(fabric, {stream(src, dst, rate * 95 / 100, 100ms)}, rate * 95ms);
+      expect_delivered(fabric, {stream(src, dst, rate * 3 / 2, 100ms)}, rate * 100ms);
+      const std::vector flows{flow(src, dst, rate * 20ms)};
+      Rig rig(fabric, flows);
+      rig.drain();
+      EXPECT_NEAR(ratio(rig.finish_times().at(1), 20ms), 1, 0.03);
+      const packet::Outcome packets =
+          packet::simulate(fabric, Trace::from_rows(flows, tors).value(), {}).value();
+      EXPECT_NEAR(ratio(packets.flows.back().completion, 20ms), 1, 0.03);
+    }
+  }
+}
+
+// The links come to 13 times the usual speed, so the core carries 6.5. The slow ToRs fill their links, and
+// the other six share what is left.
+TEST(PacketNetwork, ClassesShareAThinCoreEvenlyAsFarAsTheirLinksAllow) {
+  const Fabric fabric = with_three_speeds(8, 2);
+  std::vector<TraceRow> rows(8);
+  for (int src = 0; src < 8; ++src) rows[src] = stream(src, src ^ 1, fabric.packet_speed(TorId(src)), 100ms);
+  expect_delivered(fabric, rows, kPacketSpeed * 650ms);
+  Rig unheard(fabric, rows);
+  unheard.lose_answers(true);
+  unheard.drain();
+  EXPECT_NEAR(ratio(unheard.delivered(), kPacketSpeed * 650ms), 1, 0.05);
+}
+
 TEST(PacketNetwork, JoinsThePairsThatReachOneOfItsSwitchesTogether) {
   const Fabric fabric = with_packet_network(8);
   const Topology topology(fabric);

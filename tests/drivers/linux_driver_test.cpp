@@ -325,6 +325,25 @@ TEST_F(LinuxDriverTest, DivertsOnlyTheCircuitsDestinationAndOnlyWhileItIsUp) {
   EXPECT_EQ(link_to("fd00:1::3"), "static");
 }
 
+TEST_F(LinuxDriverTest, ATorThatLacksSpinesSteersByThoseThatItHas) {
+  for (const bool has_second : {true, false}) {
+    driver_.reset();
+    Fabric fabric = fabric_with(0);
+    fabric.classes.add({.name = "small",
+                        .tors = {{TorId(0), TorId(0)}},
+                        .ports = has_second ? PortSet::only(1) : PortSet()});
+    site_.emplace(fabric, kLayout);
+    tors_[TorId(0)].circuit_interfaces.assign(has_second ? 1 : 0, "second");
+    restart();
+    light(kFirst);
+    EXPECT_EQ(link_to("10.1.2.3"), "static");
+    light(kSecond);
+    pass(10ms);
+    EXPECT_EQ(link_to("10.1.2.3"), has_second ? "second" : "static");
+    EXPECT_THAT(faults(), testing::IsEmpty());
+  }
+}
+
 TEST_F(LinuxDriverTest, SpreadsFlowsOverAPairsCircuits) {
   light(kFirst);
   light(kSecond);

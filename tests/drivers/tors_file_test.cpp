@@ -40,6 +40,15 @@ TEST(TorsFile, ATorMayHaveLinksOfItsOwn) {
   EXPECT_THAT(tors[TorId(4)].circuit_interfaces, testing::ElementsAre("ocs0", "ocs1"));
 }
 
+TEST(TorsFile, ATorListsOnlyTheSpinesThatItIsCabledTo) {
+  Fabric fabric = tiny_fabric();
+  fabric.classes.add({.name = "small", .tors = {{TorId(3), TorId(3)}}, .ports = PortSet::only(1)});
+  EXPECT_EQ(refusal_of(load_tors_with("id = 3", "id = 3\ncircuit_interfaces = ['a']", 8, fabric)),
+            "accepted");
+  EXPECT_THAT(refusal_of(load_tors_with("id = 3", "id = 3", 8, fabric)),
+              testing::HasSubstr("one for each of the 1 demand-aware spines of its class"));
+}
+
 TEST(TorsFile, AnOutsideAgentsSocketIsInTheFilesFolder) {
   const RealTors tors =
       load_tors_with("id = 3", "id = 3\nsocket = 'a.sock'\ncircuit_interfaces = []").value();

@@ -93,7 +93,7 @@ std::size_t Operator::spare_fibres() {
   for (const Circuit& pin : history_.pins()) ++taken[site_.cabling.bundle(pin)];
   const auto takes_fibre = [&](const Circuit& circuit) {
     const BundleId bundle = site_.cabling.bundle(circuit);
-    return ++taken[bundle] <= site_.cabling.capacity(bundle);
+    return has_both_ports(site_.fabric, circuit) && ++taken[bundle] <= site_.cabling.capacity(bundle);
   };
   std::size_t dropped = 0;
   for (ScheduleStep& step : last_schedule_.schedule.steps) {
@@ -140,10 +140,15 @@ ApplySchedule draw_schedule(Random& random, const Fabric& fabric) {
   return apply;
 }
 
+// Few are on ports that a ToR lacks, since one of those has its whole request refused.
 Circuit draw_circuit(Random& random, const Fabric& fabric) {
-  const auto [src, dst] = draw_pair(random, fabric);
-  return {SpineId(fabric.first_spine(SpineKind::kDemandAware) + random.below(fabric.demand_aware.spines)),
-          src, dst};
+  while (true) {
+    const auto [src, dst] = draw_pair(random, fabric);
+    const Circuit circuit{
+        SpineId(fabric.first_spine(SpineKind::kDemandAware) + random.below(fabric.demand_aware.spines)), src,
+        dst};
+    if (has_both_ports(fabric, circuit) || random.chance(0.05)) return circuit;
+  }
 }
 
 // Of demand-aware spines and ports only, since the checks of reachability probe every static and rotor path.

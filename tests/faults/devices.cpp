@@ -36,6 +36,7 @@ std::size_t Devices::working_ways(const Circuit& circuit) const {
     const Optics& optics = *devices[end.device.value];
     return optics.in_contact() && !optics.has_failed({end.port, is_output});
   };
+  if (!has_both_ports(site_->fabric, circuit)) return 0;
   const SpineCabling::End entry = cabling.entry(circuit.src);
   const SpineCabling::End exit = cabling.exit(circuit.dst);
   if (!works(entry, false) || !works(exit, true)) return 0;
@@ -121,6 +122,7 @@ void Devices::received(Time now, Life to, NodeId /*from*/, const Message& messag
 Devices::Path Devices::follow(SpineId spine, TorId src) const {
   const auto& [cabling, devices] = spines_.at(spine);
   Path path;
+  if (!cabling.has_ends(src)) return path;
   for (SpineCabling::End input = cabling.entry(src);;) {
     Optics& optics = *devices[input.device.value];
     path.inputs.emplace_back(&optics, input.port);

@@ -2,6 +2,7 @@
 
 #include "fabric/cabling_patterns.h"
 #include "fabric/fabric_file.h"
+#include "fabric/rack_classes.h"
 
 namespace heliostat::faults {
 namespace {
@@ -25,8 +26,8 @@ std::vector<Fibre> draw_fibres(Random& random, const Fabric& fabric, std::size_t
     const auto next = [&](auto& ports, std::size_t device) {
       return FibreEnd{.at = {DeviceId(first + device), ++ports[device]}};
     };
-    for (const TorId tor : id_range<TorId>(0, fabric.tors)) {
-      const auto draw_device = [&] { return tor.value < kDevices ? tor.value : random.below(kDevices); };
+    for (std::size_t rank = 0; const TorId tor : tors_on(fabric, spine)) {
+      const auto draw_device = [&, own = rank++] { return own < kDevices ? own : random.below(kDevices); };
       fibres.push_back({spine, {.tor = tor}, next(inputs, draw_device())});
       fibres.push_back({spine, next(outputs, draw_device()), {.tor = tor}});
     }
@@ -94,6 +95,22 @@ void draw_packet_network(Random& random, Fabric& fabric) {
   fabric.packet.oversubscription = kOnce * random.between(1, 3);
   if (random.chance(0.7)) fabric.statics.spines = 0;
   if (random.chance(0.7)) fabric.rotors.spines = 0;
+  fabric = checked(fabric);
+}
+
+void draw_classes(Random& random, Fabric& fabric) {
+  constexpr std::size_t kLeftWhole = 3;  // So that draw_fibres() has a ToR for each device.
+  std::vector<TorId> tors = tors_on(fabric, fabric.spines(SpineKind::kDemandAware).front());
+  random.shuffle(tors);
+  std::array<RackClass, 3> classes{{{.name = "a"}, {.name = "b"}, {.name = "c"}}};
+  for (const TorId tor : std::span(tors).subspan(kLeftWhole))
+    classes[random.below(classes.size())].tors.push_back({tor, tor});
+  for (RackClass& racks : classes) {
+    PortSet& ports = racks.ports.emplace();
+    for (std::size_t port = 0; port < fabric.demand_aware.spines; ++port) ports.set(port, random.chance(0.5));
+    if (fabric.packet.exists()) racks.packet = gbps(draw_from(random, std::array{50, 200, 800}));
+    if (!racks.tors.empty()) fabric.classes.add(racks);
+  }
   fabric = checked(fabric);
 }
 

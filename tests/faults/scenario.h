@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "fabric/circuit.h"
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
 #include "formats/trace.h"
@@ -29,6 +30,9 @@ Fabric draw_fabric(Random& random);
 void draw_equipment(Random& random, Fabric& fabric);
 // Adds one, mostly in place of the static and rotor spines.
 void draw_packet_network(Random& random, Fabric& fabric);
+// Gives some racks only some demand-aware spines, or none, and a packet speed of their own. It comes after
+// draw_packet_network(), and before draw_equipment().
+void draw_classes(Random& random, Fabric& fabric);
 // If the cluster outgrows its first members, this draws their number again.
 Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric);
 Layout draw_layout(Random& random, const Fabric& fabric);
@@ -37,6 +41,10 @@ void add_overloads(Random& random, const Fabric& fabric, std::vector<TraceRow>& 
 // Hot spots that come and go, over a background of spread traffic and flows. They are `haste` times as many,
 // and as brief.
 std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric, int haste = 1);
+
+inline bool has_both_ports(const Fabric& fabric, const Circuit& circuit) {
+  return fabric.has_port(circuit.spine, circuit.src) && fabric.has_port(circuit.spine, circuit.dst);
+}
 
 // Two different ToRs.
 std::pair<TorId, TorId> draw_pair(Random& random, const Fabric& fabric);

@@ -56,7 +56,8 @@ enum class TrialKind : std::uint8_t {
   kBadPorts,
   kRelays,
   kOverload,
-  kSpares
+  kSpares,
+  kClasses
 };
 
 class Trial {
@@ -146,7 +147,8 @@ class Trial {
   void add_clients(TrialKind kind) {
     std::vector<TraceRow> traffic = draw_traffic(random_, site_.fabric, kind == TrialKind::kOverload ? 6 : 1);
     if (kind == TrialKind::kLooksAhead) add_training(traffic);
-    if (kind == TrialKind::kRelays) add_overloads(random_, site_.fabric, traffic);
+    if (kind == TrialKind::kRelays || (kind == TrialKind::kClasses && random_.chance(0.3)))
+      add_overloads(random_, site_.fabric, traffic);
     const Trace trace = Trace::from_rows(traffic, site_.fabric.tors).value();
     for (const HostId host : site_.layout.all_hosts()) {
       cluster_.add_watched(feeder_of(host), [this, trace, host](const Boot& boot) {
@@ -165,8 +167,9 @@ class Trial {
       return std::make_unique<Operator>(site_, staffing_, log_, history_, random_, kHealAt);
     });
     operator_ = dynamic_cast<Operator*>(simulator().node(kOperator));
-    if (kind == TrialKind::kReservations || kind == TrialKind::kBrokenEquipment) {
-      const Duration longer = kind == TrialKind::kReservations ? 0s : kHealing + kTimeToFailOver;
+    if (kind == TrialKind::kReservations || kind == TrialKind::kBrokenEquipment ||
+        (kind == TrialKind::kClasses && random_.chance(0.5))) {
+      const Duration longer = kind == TrialKind::kBrokenEquipment ? kHealing + kTimeToFailOver : 0s;
       simulator().add(Reserver::kNode, [this, longer](const Boot& boot) {
         return std::make_unique<Reserver>(site_.fabric, staffing_.controllers, boot, kHealAt, longer);
       });
@@ -292,6 +295,13 @@ class Trial {
   std::uint32_t unblocker_ = 700;  // The number of the last such client.
 };
 
+void draw_fabric_of_classes(Random& random, Fabric& fabric) {
+  if (random.chance(0.4)) draw_packet_network(random, fabric);
+  draw_classes(random, fabric);
+  if (random.chance(0.6)) draw_equipment(random, fabric);
+  if (random.chance(0.3)) fabric.planner.fill_from_percent = 0;
+}
+
 // The digest of the run, or what it broke.
 Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
@@ -305,6 +315,7 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   if (kind == TrialKind::kPacketNetwork) draw_packet_network(random, fabric);
   if (kind == TrialKind::kBrokenEquipment && random.chance(0.8)) draw_equipment(random, fabric);
   if (kind == TrialKind::kRelays && random.chance(0.5)) fabric.planner.fill_from_percent = 0;
+  if (kind == TrialKind::kClasses) draw_fabric_of_classes(random, fabric);
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   if (kind == TrialKind::kOverload) fabric.rehearsal.planning_step = 1us * random.between(10, 60);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
@@ -371,6 +382,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % (4 * kForceEvery) == 14) {
     broken = run_trial(seed, TrialKind::kBrokenEquipment, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of broken equipment";
+  }
+  if (broken.empty() && seed % kForceEvery == 0) {
+    broken = run_trial(seed, TrialKind::kClasses, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of classes";
   }
   if (broken.empty() && seed % kManySpinesEvery == 130) {
     broken = run_trial(seed, TrialKind::kManySpines, verbose, coverage);

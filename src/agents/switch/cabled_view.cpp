@@ -25,6 +25,7 @@ bool CabledView::all_hops(TorId src, auto&& holds) const {
 }
 
 SpineView::Way CabledView::way(TorId src, TorId dst) const {
+  if (!cabling_.has_ends(src) || !cabling_.has_ends(dst)) return Way::kNoFibre;
   const Place first = cabling_.entry(src).device;
   const Place last = cabling_.exit(dst).device;
   if (!view(first).in_contact() || !view(last).in_contact()) return Way::kNoContact;
@@ -47,6 +48,7 @@ CabledView::FibreId CabledView::find_fibre(TorId src, TorId dst) const {
 
 std::vector<TorId> CabledView::fibre_holders(TorId src, TorId dst) const {
   std::vector<TorId> holders;
+  if (!cabling_.has_ends(src) || !cabling_.has_ends(dst)) return holders;
   for (const FibreId fibre : cabling_.fibres_in(cabling_.bundle(src, dst))) {
     if (const auto [holder, failed] = fibres_[fibre]; holder != kNoTor && !failed) holders.push_back(holder);
   }
@@ -116,7 +118,7 @@ bool CabledView::on_failed_fibre(TorId src) const {
 // ToR can send through it, and it is put right before it is used again.
 bool CabledView::clearing(TorId src) const {
   const End entry = cabling_.entry(src);
-  return view(entry.device).in_contact() && view(entry.device).clearing(entry.port);
+  return cabling_.has_ends(src) && view(entry.device).in_contact() && view(entry.device).clearing(entry.port);
 }
 
 void CabledView::poll(Time now) {
@@ -161,7 +163,7 @@ void CabledView::pass_on_news(Place place) {
 // What is left over is dark from end to end, so nobody can be using it.
 void CabledView::find_circuits() {
   for (const TorId src : matching_.tors()) {
-    if (matching_.dst_of(src) == kNoTor) trace(src);
+    if (matching_.dst_of(src) == kNoTor && cabling_.has_ends(src)) trace(src);
   }
   for (const Place place : devices_.ids()) {
     const auto& inputs = cabling_.devices()[place].inputs;

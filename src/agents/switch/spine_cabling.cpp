@@ -9,8 +9,8 @@ SpineCabling::SpineCabling(const Cabling& cabling, std::size_t tors, SpineId spi
   for (const DeviceId device : cabling.devices(spine)) devices_.push_back({device});
   find_first_ports(tors);
   for (const TorId tor : id_range<TorId>(0, tors)) {
-    entries_.push_back(plug_in(cabling.entry(spine, tor), false, {.tor = tor}));
-    exits_.push_back(plug_in(cabling.exit(spine, tor), true, {.tor = tor}));
+    entries_.push_back(has_ends(tor) ? plug_in(cabling.entry(spine, tor), false, {.tor = tor}) : End());
+    exits_.push_back(has_ends(tor) ? plug_in(cabling.exit(spine, tor), true, {.tor = tor}) : End());
   }
   for (const BundleId bundle : cabling.bundles(spine)) {
     for (const InnerFibre& fibre : cabling.fibres(bundle)) {
@@ -27,8 +27,9 @@ void SpineCabling::find_first_ports(std::size_t tors) {
       if (at.port == 0) devices_[place_of(at.device)].first_port = 0;
     }
   };
-  for (const TorId tor : id_range<TorId>(0, tors))
-    note(cabling_.entry(spine_, tor), cabling_.exit(spine_, tor));
+  for (const TorId tor : id_range<TorId>(0, tors)) {
+    if (has_ends(tor)) note(cabling_.entry(spine_, tor), cabling_.exit(spine_, tor));
+  }
   for (const BundleId bundle : cabling_.bundles(spine_)) {
     for (const InnerFibre& fibre : cabling_.fibres(bundle)) note(fibre.from, fibre.to);
   }

@@ -43,6 +43,8 @@ class SpineCabling {
 
   [[nodiscard]] const IdVector<Place, Device>& devices() const { return devices_; }
   [[nodiscard]] Place place_of(DeviceId device) const;
+  // Whether the ToR has the two ends below. A spine of one device with a port for each ToR has them for all.
+  [[nodiscard]] bool has_ends(TorId tor) const { return cabling_.plain() || cabling_.has_port(spine_, tor); }
   [[nodiscard]] End entry(TorId src) const { return entries_[src]; }
   [[nodiscard]] End exit(TorId dst) const { return exits_[dst]; }
   [[nodiscard]] const IdVector<FibreId, Inner>& fibres() const { return fibres_; }

@@ -4,6 +4,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "base/search.h"
+#include "fabric/rack_classes.h"
 
 namespace heliostat {
 namespace {
@@ -166,7 +167,7 @@ void DemandMeter::end_sample(Time end, TorId src, Pair& pair) {
 }
 
 bool DemandMeter::update(Source& source, Pair& pair) {
-  if (pair.dst != kAllTors) {
+  if (pair.dst != kAllTors && !kept_apart(site_.fabric, tor_of(source), pair.dst)) {
     meters_[pair.meter].needs.count_untimed([&] { return std::ranges::count(source.circuits, pair.dst); },
                                             untimed_);
     if (need_log_ != nullptr) log_need(source, pair);
@@ -190,8 +191,7 @@ void DemandMeter::log_need(const Source& source, const Pair& pair) {
   PairMeter& meter = meters_[pair.meter];
   const std::int64_t due = meter.needs.due();
   if (std::exchange(meter.logged_due, static_cast<std::int16_t>(due)) == due) return;
-  const TorId src(first_.value + (&source - sources_.data()));
-  need_log_->push_back({meter.sampled_until(), src, pair.dst, rules_.link * due});
+  need_log_->push_back({meter.sampled_until(), tor_of(source), pair.dst, rules_.link * due});
 }
 
 void DemandMeter::plan_next_visit(TorId src, const Pair& pair) {
@@ -278,7 +278,9 @@ void DemandMeter::name_heaviest(Time now, TorId src, Source& source, bool conges
 
 // Of the ToR's own traffic, so it is nothing on a port that is free or only relays.
 Rate DemandMeter::least_on_a_port(const Source& source) const {
-  if (source.circuits.size() < site_.fabric.demand_aware.spines) return {};
+  if (std::ssize(source.circuits) <
+      site_.fabric.demand_aware_port_count(site_.fabric.classes.of(tor_of(source))))
+    return {};
   Rate least = rules_.link;
   for (const TorId dst : source.circuits) {
     const auto pair = first_from(source.pairs, dst, &Pair::dst);
@@ -290,8 +292,8 @@ Rate DemandMeter::least_on_a_port(const Source& source) const {
 }
 
 bool DemandMeter::can_be_joined(TorId src, TorId dst) const {
-  return site_.cabling.plain() ||
-         std::ranges::any_of(site_.fabric.spines(SpineKind::kDemandAware),
+  if (site_.cabling.plain()) return !kept_apart(site_.fabric, src, dst);
+  return std::ranges::any_of(site_.fabric.spines(SpineKind::kDemandAware),
                              [&](SpineId spine) { return site_.cabling.joins(spine, src, dst); });
 }
 

@@ -124,6 +124,9 @@ class DemandMeter : public CounterListener {
   void expect(const Visit& visit) const;
   void forget(const Visit& visit);
   void name_heaviest(Time now, TorId src, Source& source, bool congested) const;
+  [[nodiscard]] TorId tor_of(const Source& source) const {
+    return TorId(first_.value + (&source - sources_.data()));
+  }
   [[nodiscard]] Rate least_on_a_port(const Source& source) const;
   [[nodiscard]] bool can_be_joined(TorId src, TorId dst) const;
   [[nodiscard]] std::size_t index(TorId src) const { return src.value - first_.value; }

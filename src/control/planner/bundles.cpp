@@ -23,7 +23,10 @@ void Bundles::add_spine(Spine spine, std::size_t tors) {
   all_spines_ |= only(spine);
   std::map<DeviceId, std::size_t> group_of;
   for (const TorId tor : id_range<TorId>(0, tors)) {
-    const auto [group, is_new] = group_of.try_emplace(cabling_.entry(id, tor).device, groups_.size());
+    // An old log may still have a circuit from a ToR that has no port here. It counts in the first bundles.
+    const DeviceId device = cabling_.has_port(id, tor) ? cabling_.entry(id, tor).device
+                                                       : cabling_.ends(cabling_.bundles(id).front()).first;
+    const auto [group, is_new] = group_of.try_emplace(device, groups_.size());
     std::vector<TorId>& senders = is_new ? groups_.emplace_back() : groups_[group->second];
     ends_[(tor.value * spines_) + spine] = {
         number(tor, TorId(0)), static_cast<std::int16_t>(number(TorId(0), tor) - number(TorId(0), TorId(0))),

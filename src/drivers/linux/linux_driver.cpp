@@ -4,6 +4,7 @@
 
 #include "drivers/counter_steps.h"
 #include "drivers/linux/first_hops.h"
+#include "fabric/rack_classes.h"
 
 namespace heliostat {
 namespace {
@@ -34,7 +35,8 @@ class LinuxDriver final : public TorDriver {
         route_(std::move(route)),
         clock_(clocks.agent),
         grace_period_(clocks.grace_period),
-        drains_(fabric_.demand_aware.spines),
+        spines_(demand_aware_spines_of(fabric_, self)),
+        drains_(spines_.size()),
         read_at_(clock_()),
         steps_(site, self, arrivals, read_at_) {
     if (tor.relay) first_hops_.emplace(fabric_.link, drains_.size());
@@ -43,30 +45,31 @@ class LinuxDriver final : public TorDriver {
   // The kernel stops an eighth of a lease early, so that the queue has drained by the end.
   void extend_lease(SpineId spine, Time end, Duration length) override {
     const Duration eighth = length / 8;
-    if (uplink_of(spine) >= drains_.size()) return;
+    if (!has_uplink(spine)) return;
     steering_.lease(uplink_of(spine), end - eighth, eighth);
     blind_drains_[uplink_of(spine)] = eighth;
   }
 
   void expect_receiver(const Circuit& circuit, Intake intake) override {
-    steering_.expect_receiver(uplink_of(circuit.spine), intake);
+    if (has_uplink(circuit.spine)) steering_.expect_receiver(uplink_of(circuit.spine), intake);
   }
 
   Time circuit_up(Time /*at*/, const Circuit& circuit, GrantId /*grant*/) override {
+    if (!has_uplink(circuit.spine)) return clock_();
     drains_[uplink_of(circuit.spine)].reset();
     steering_.aim(uplink_of(circuit.spine), circuit.dst);
     return clock_();
   }
 
   void circuit_down(Time /*at*/, const Circuit& circuit) override {
+    if (!has_uplink(circuit.spine)) return;
     drains_[uplink_of(circuit.spine)] = Stopping();
     steering_.aim(uplink_of(circuit.spine), kNoTor);
     queues_due_ = kLongAgo;
   }
 
   [[nodiscard]] bool draining(SpineId spine, TorId src) const override {
-    const std::uint32_t uplink = uplink_of(spine);
-    return src == self_ && uplink < drains_.size() && drains_[uplink];
+    return src == self_ && has_uplink(spine) && drains_[uplink_of(spine)];
   }
 
   void follow(const HostOrders& orders) override { drained_ = orders.drains; }
@@ -99,7 +102,7 @@ class LinuxDriver final : public TorDriver {
   std::vector<BadPackets> take_bad_packets() override {
     std::vector<BadPackets> found;
     const Time now = clock_();
-    for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware)) {
+    for (const SpineId spine : spines_) {
       BadCount& bad = bad_counts_[uplink_of(spine)];
       if (now < bad.read_at + (now < bad.rose_at + kCloseWatch ? kCloseWatchGap : kBadCountGap)) continue;
       const std::optional<std::uint64_t> count =
@@ -140,13 +143,15 @@ class LinuxDriver final : public TorDriver {
   }
   [[nodiscard]] std::vector<UplinkFault> uplink_faults() const override {
     std::vector<UplinkFault> found;
-    for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware)) {
+    for (const SpineId spine : spines_) {
       if (auto clause = steering_.fault(uplink_of(spine)))
         found.push_back({spine, self_, *std::move(clause)});
     }
     return found;
   }
-  [[nodiscard]] Intake intake(SpineId spine) const override { return steering_.intake(uplink_of(spine)); }
+  [[nodiscard]] Intake intake(SpineId spine) const override {
+    return has_uplink(spine) ? steering_.intake(uplink_of(spine)) : Intake();
+  }
   [[nodiscard]] std::vector<std::string> limits() const override {
     std::vector<std::string> found = steering_.limits();
     if (dead_statics_excused())
@@ -171,9 +176,9 @@ class LinuxDriver final : public TorDriver {
     return !drained_.empty() && steering_.links().any_static_works();
   }
 
-  // Out of range for a spine of another kind.
+  [[nodiscard]] bool has_uplink(SpineId spine) const { return std::ranges::binary_search(spines_, spine); }
   [[nodiscard]] std::uint32_t uplink_of(SpineId spine) const {
-    return static_cast<std::uint32_t>(spine.value - fabric_.first_spine(SpineKind::kDemandAware));
+    return static_cast<std::uint32_t>(std::ranges::lower_bound(spines_, spine) - spines_.begin());
   }
 
   [[nodiscard]] QueueState sum_of_queues(const std::set<unsigned>& interfaces) const {
@@ -275,7 +280,8 @@ class LinuxDriver final : public TorDriver {
   Netlink route_;
   std::function<Time()> clock_;
   std::function<std::shared_future<void>()> grace_period_;
-  std::vector<std::optional<Stopping>> drains_;                                 // By uplink.
+  std::vector<SpineId> spines_;                                                 // By uplink.
+  std::vector<std::optional<Stopping>> drains_;                                 // Likewise.
   std::vector<BadCount> bad_counts_{drains_.size()};                            // Likewise.
   std::vector<Duration> blind_drains_ = std::vector<Duration>(drains_.size());  // Likewise.
   Time read_at_;

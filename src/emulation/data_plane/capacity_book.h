@@ -29,6 +29,8 @@ class CapacityBook {
     return {a.sizes_.size(), a.size(0, 0) + b.size(0, 0), a.longest_queue_ + b.longest_queue_};
   }
 
+  // For a ToR whose resource differs from the start.
+  void set_first_size(std::size_t tor, Bytes each_round) { sizes_[tor] = {each_round, each_round}; }
   // The resource is found in round `now` to carry so much. Senders learn that at other times, so the larger
   // amount holds for a few rounds either way.
   void resize(std::size_t tor, std::int64_t now, Bytes each_round) {

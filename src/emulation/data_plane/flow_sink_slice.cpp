@@ -47,10 +47,10 @@ Bytes scaled(Bytes bytes, Duration part, Duration whole) {
 }
 
 // Flows yield to a relay only once a slot's worth waits there.
-Bytes queued_for_full_receiver(const Fabric& fabric) {
+Bytes queued_for_full_receiver(const Fabric& fabric, TorId tor) {
   const auto rotors = static_cast<std::int64_t>(std::min(fabric.rotors.spines, fabric.tors - 1));
   const auto statics = static_cast<std::int64_t>(fabric.statics.spines);
-  return fabric.tors > 2 ? (fabric.rotor_link() * rotors + fabric.link * statics + fabric.packet.speed) *
+  return fabric.tors > 2 ? (fabric.rotor_link() * rotors + fabric.link * statics + fabric.packet_speed(tor)) *
                                fabric.rotors.slot
                          : Bytes();
 }
@@ -90,7 +90,7 @@ void FlowSink::serve_slice(Time latest_end, const Room& room) {
   share_downlinks(planned, room);
   const Duration span = std::clamp(until_a_change(planned), shortest, planned);
   for (const PairPart& share : shares_) carry_out(share, planned, span, room);
-  if (downlinks_full_) queueing_.add(queued_for_full_receiver(fabric_), span);
+  if (downlinks_full_) queueing_.add(queued_for_full_receiver(fabric_, tor_), span);
   if (next_turn < clock_ + span) space_endings(span, room);
   for (const Ending& ending : endings_) {
     const auto flow = ending.pair->flows.find(ending.id);

@@ -79,7 +79,7 @@ Paths::Downlinks Paths::downlinks(TorId tor) const {
   };
   return {site_.fabric.rotor_link() * std::ranges::count_if(working_[SpineKind::kRotor], rotor_works),
           site_.fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], static_works),
-          packet_switch(tor) ? site_.fabric.packet.speed : Rate()};
+          packet_switch(tor) ? site_.fabric.packet_speed(tor) : Rate()};
 }
 
 Paths::Downlinks Paths::downlinks_from(TorId src, TorId tor) const {
@@ -328,7 +328,7 @@ void Paths::survey_uplinks() {
                       });
     uplinks.pair_relayed = through_relays(uplinks.rotor, uplinks.reach);
     uplinks.pair_statics = uplinks.statics * pair_share_percent_ / 100;
-    uplinks.packet = packet_switch(tor) ? fabric.packet.speed : Rate();
+    uplinks.packet = packet_switch(tor) ? fabric.packet_speed(tor) : Rate();
     if (is_dead(tor)) uplinks = {};
     uplinks.dead = is_dead(tor);
     tor = tor.next();

@@ -30,6 +30,15 @@ CapacityBook static_book(const Fabric& fabric, std::size_t tors, Bytes piece) {
   return book_of(fabric, tors, links, fabric.buffer + (piece * kPiecesOfSlack));
 }
 
+CapacityBook packet_book(const Site& site, HostId host) {
+  const Fabric& fabric = site.fabric;
+  const auto tors = site.layout.tors_of(host);
+  CapacityBook book = book_of(fabric, tors.size(), fabric.fastest_packet_speed(), fabric.buffer);
+  for (std::size_t index = 0; const TorId tor : tors)
+    book.set_first_size(index++, fabric.packet_speed(tor) * Rounds(fabric).length());
+  return book;
+}
+
 CapacityBook server_book(const Fabric& fabric, std::size_t tors) {
   return book_of(fabric, tors, fabric.servers, fabric.buffer);
 }
@@ -64,7 +73,7 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& di
       rotors_(rotor_book(site.fabric, dropped_.size())),
       statics_(static_book(site.fabric, dropped_.size(), piece)),
       downlinks_(rotors_ + statics_),
-      packets_(book_of(site.fabric, dropped_.size(), site.fabric.packet.speed, site.fabric.buffer)),
+      packets_(packet_book(site, host)),
       servers_(server_book(site.fabric, dropped_.size())),
       relayed_(book_of(site.fabric, dropped_.size(), site.fabric.all_links(), Bytes())),
       to_servers_(site.fabric, dropped_.size(), timeline) {

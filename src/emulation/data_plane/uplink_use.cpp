@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "emulation/data_plane/rotor_wait.h"
+#include "fabric/rack_classes.h"
 
 namespace heliostat {
 namespace {
@@ -17,7 +18,7 @@ Rate packet_room(const Fabric& fabric, Rate link, const TorRates& rates) {
     assured += share.packet.assured;
     spare = std::max(spare, Rate(share.packet.most) - share.packet.assured);
   }
-  return std::min(std::max(assured + spare, fabric.core_share()), link);
+  return std::min(std::max(assured + spare, sure_core_share(fabric)), link);
 }
 
 }  // namespace
@@ -86,7 +87,7 @@ double SlotWaits::count(const Allotment& allotment, TorId dst, std::optional<Dur
   wait(streams[Path::kStatic], hop_ * paths_.static_hops() / 1000);
   if (streams[Path::kCircuitRelayed] > Bytes()) wait(streams[Path::kCircuitRelayed], 2 * hop_);
   if (streams[Path::kPacket] > Bytes())
-    wait(streams[Path::kPacket], 2 * (site_.fabric.data_plane.packet / site_.fabric.packet.speed));
+    wait(streams[Path::kPacket], 2 * (site_.fabric.data_plane.packet / site_.fabric.packet_speed(tor_)));
   if (allotment.streams == Bytes()) return own;
   if (const Bytes of_flows = on_all_paths(streams) - allotment.streams; of_flows > Bytes())
     take_dearest(streams, of_flows);

@@ -8,7 +8,7 @@
 namespace heliostat {
 
 PortNames PortNames::for_fabric(const Fabric& fabric) {
-  if (fabric.demand_aware.spines == 0) return {fabric.tors};
+  if (!fabric.demand_aware.needs_cabling(fabric.tors)) return {fabric.tors};
   std::size_t first = 1;
   std::size_t last = 1;
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) {

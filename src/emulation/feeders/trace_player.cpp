@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "base/search.h"
 #include "fabric/demand.h"
+#include "fabric/rack_classes.h"
 #include "fabric/rate_change.h"
 #include "protocol/frame_batcher.h"
 
@@ -24,11 +25,13 @@ TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCur
       longest_skip_(longest_quiet_step(site) - site.fabric.data_plane.longest_step()),
       dark_time_(site.fabric.demand_aware.reconfiguration),
       link_(site.fabric.link),
-      uplinks_rate_(site.fabric.fallback_rate() - site.fabric.packet.speed + site.fabric.core_share()),
       rows_(std::move(rows)),
       next_row_(rows_->next()),
       sources_(site.layout.tors_of(host).size()) {
   turns_.fill(kNever);
+  const Fabric& fabric = site.fabric;
+  for (const Rate share = sure_core_share(fabric); const TorId tor : site.layout.tors_of(host))
+    source(tor).uplinks_rate = fabric.static_and_rotor_rate() + std::min(fabric.packet_speed(tor), share);
 }
 
 std::optional<Time> TracePlayer::next_due() const {
@@ -148,11 +151,11 @@ void TracePlayer::tell_edge(TorId src, TorId dst, Duration at) {
   const Rate change = rate - std::exchange(pair.told, rate);
   if (change == Rate()) return;
   edges_.push_back({src, dst, at, change});
-  const bool overloads = std::max(from.sending, from.sending + change) > uplinks_rate_;
+  const bool overloads = std::max(from.sending, from.sending + change) > from.uplinks_rate;
   from.sending += change;
   // Until it has a circuit, a pair may cost its rate twice.
-  const bool crowds =
-      overloads || (change > Rate() && is_large_change(change, link_) && from.sending * 2 > uplinks_rate_);
+  const bool crowds = overloads || (change > Rate() && is_large_change(change, link_) &&
+                                    from.sending * 2 > from.uplinks_rate);
   // Many light ToRs can overload one receiver, which must know when they did.
   const bool starts_or_stops = longest_skip_ > 0ns && std::min(from.sending, from.sending - change) == Rate();
   if (crowds || starts_or_stops) from.busy_until = std::max(from.busy_until, at + dark_time_);
@@ -183,7 +186,7 @@ void TracePlayer::open_step(TorId src, Duration start) {
 // Short steps tell only of backlogs, flows and bursts of transit, so a ToR that can have none needs few.
 bool TracePlayer::may_skip_turn(const Source& from) const {
   return from.step_start && longest_skip_ > 0ns && read_end_ - *from.step_start <= longest_skip_ &&
-         read_end_ > from.busy_until && from.sending > Rate() && from.sending <= uplinks_rate_;
+         read_end_ > from.busy_until && from.sending > Rate() && from.sending <= from.uplinks_rate;
 }
 
 void TracePlayer::end_at_this_read(TorId src) {

@@ -35,6 +35,7 @@ class TracePlayer final : public Player {
   // Times count from the start of the trace.
   struct Source {
     std::vector<Pair> pairs;  // In order of destination.
+    Rate uplinks_rate;        // What it is sure to send with no circuit.
     std::optional<Duration> step_start;
     Duration changed_at = Duration::min() / 2;  // The last edge.
     Duration cut_at = Duration::min() / 2;      // The last edge that ended a step.
@@ -72,7 +73,6 @@ class TracePlayer final : public Player {
   Duration longest_skip_;  // A step that is no older may go on through a turn.
   Duration dark_time_;
   Rate link_;
-  Rate uplinks_rate_;  // Of the rotors and static spines.
   std::unique_ptr<TraceCursor> rows_;
   std::optional<TraceRow> next_row_;
   std::vector<Source> sources_;

@@ -66,13 +66,14 @@ Bytes FlowOutlook::on_circuits(const Source& source, TorId dst, Time from, Time 
 
 // Below zero if the pair did not fill its circuits. One that has no settled step is given an even share of
 // what its ToR can send.
-Rate FlowOutlook::beside_circuits(const Source& source, TorId dst, std::int64_t pairs) const {
+Rate FlowOutlook::beside_circuits(TorId src, TorId dst, std::int64_t pairs) const {
+  const Source& source = sources_[src.value - first_.value];
   const auto run = std::ranges::lower_bound(source.runs, dst, {}, &ArrivalRun::dst);
   if (run == source.runs.end() || run->dst != dst) {
     const auto peers = static_cast<std::int64_t>(fabric_.tors) - 1;
     const Rate rotors = fabric_.rotor_link() * static_cast<std::int64_t>(fabric_.rotors.spines);
     const Rate direct = dst == kAllTors ? rotors : rotors * std::min(pairs, peers) / peers;
-    return std::min(direct + (fabric_.fallback_rate() - direct) / kHopsOfDetour, fabric_.servers) / pairs;
+    return std::min(direct + (fabric_.fallback_rate(src) - direct) / kHopsOfDetour, fabric_.servers) / pairs;
   }
   const Duration span = source.end - source.start;
   return (run->bytes / span) - (on_circuits(source, dst, source.start, source.end) / span);
@@ -100,7 +101,7 @@ void FlowOutlook::estimate(TorId src, Time until, std::span<const WaitingFlow> f
       bytes = std::min(bytes + flow.bytes, kMaxFlowBytes);
       servers += server_link(fabric_, flow.servers);
     }
-    const Rate beside = beside_circuits(source, dst, pairs);
+    const Rate beside = beside_circuits(src, dst, pairs);
     const auto sent_by = [&](Time time) {
       const Duration span = std::max(time - since, 0ns);
       const Bytes room = on_circuits(source, dst, since, time) + (std::max(beside, Rate()) * span) -

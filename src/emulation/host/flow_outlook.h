@@ -44,7 +44,7 @@ class FlowOutlook final : public ArrivalListener {
   };
 
   [[nodiscard]] Bytes on_circuits(const Source& source, TorId dst, Time from, Time until) const;
-  [[nodiscard]] Rate beside_circuits(const Source& source, TorId dst, std::int64_t pairs) const;
+  [[nodiscard]] Rate beside_circuits(TorId src, TorId dst, std::int64_t pairs) const;
   void estimate(TorId src, Time until, std::span<const WaitingFlow> flows);
   void pass_on(TorId src, Time start, Time end, std::span<const ArrivalRun> runs);
 

@@ -146,8 +146,9 @@ void CircuitSolver::relieve_receivers(float margin) {
     }
   }
   if (std::ranges::max(sums_) == 0) return;
-  for (float& lost : sums_)
-    lost += lost > 0 ? 2 * margin * (rotor_links_ + in_mbps(fabric_.packet.speed)) : 0;
+  for (const TorId dst : sums_.ids()) {
+    if (sums_[dst] > 0) sums_[dst] += 2 * margin * (rotor_links_ + in_mbps(fabric_.packet_speed(dst)));
+  }
   const auto crowded = [&](TorId dst) { return dst != kAllTors && sums_[dst] > 0 && room_.leads_to(dst); };
   asks_.clear();
   for (const TorId src : sources_.ids()) {

@@ -394,7 +394,6 @@ bool LinkModel::redivide(bool first) {
 // A receiver lets its sources' flows share what streams leave of its downlinks.
 void LinkModel::limit_flows_to_receivers() {
   const Fabric& fabric = site_.fabric;
-  const Rate downlinks = fabric.fallback_rate();
   std::vector<PairRates*> flows;
   for (const TorId src : detailed_.ids()) {
     for (PairRates& demand : demands_[src]) {
@@ -404,6 +403,7 @@ void LinkModel::limit_flows_to_receivers() {
   std::ranges::stable_sort(flows, {}, &PairRates::dst);
   for (auto first = flows.begin(); first != flows.end();) {
     const TorId dst = (*first)->dst;
+    const Rate downlinks = fabric.fallback_rate(dst);
     const std::span together(first, std::ranges::upper_bound(flows, dst, {}, &PairRates::dst));
     const float streams = std::min(rotors_->streams_to(dst), in_mbps(downlinks));
     const auto level_within = [&](Rate links) {
@@ -453,7 +453,7 @@ double LinkModel::find_flows_queued() const {
   const auto is_full = [&](TorId dst) {
     const auto found = receivers.find(dst);
     return found != receivers.end() && found->second.sources > 1 &&
-           found->second.rate + rotors_->streams_to(dst) >= in_mbps(fabric.fallback_rate()) * kNearlyFull;
+           found->second.rate + rotors_->streams_to(dst) >= in_mbps(fabric.fallback_rate(dst)) * kNearlyFull;
   };
   double bits = 0;
   for (const TorId dst : receivers | std::views::keys)

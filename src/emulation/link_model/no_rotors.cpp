@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "fabric/rack_classes.h"
+
 namespace heliostat {
 namespace {
 
@@ -13,7 +15,19 @@ constexpr double kResidue = 0.01;          // What rounding may leave of a sum.
 }  // namespace
 
 NoRotors::NoRotors(const Fabric& fabric)
-    : RotorSolver(fabric, 0), fabric_(fabric), streams_from_(fabric.tors) {}
+    : RotorSolver(fabric, 0),
+      fabric_(fabric),
+      core_(in_mbps(fabric.core_share()) * static_cast<double>(fabric.tors)),
+      sure_share_(in_mbps(sure_core_share(fabric))),
+      fastest_link_(in_mbps(fabric.fastest_packet_speed())),
+      streams_from_(fabric.tors) {
+  for (const TorId tor : streams_from_.ids()) {
+    const float link = in_mbps(fabric.packet_speed(tor));
+    const auto number = std::ranges::find(groups_, link, &Group::link) - groups_.begin();
+    if (number == std::ssize(groups_)) groups_.push_back({link});
+    group_numbers_.push_back(static_cast<std::uint8_t>(number));
+  }
+}
 
 void NoRotors::set_outages(const Outages& outages) {
   installed_ = InstalledTors(fabric_, outages.drains);
@@ -27,52 +41,60 @@ void NoRotors::note_offer(TorId src, TorId dst, bool elastic, float from, float 
   if (elastic) return;
   const double change = static_cast<double>(to) - from;
   all_streams_ += change;
-  most_from_ = std::max(most_from_, static_cast<float>(streams_from_[src] += change));
-  if (dst != kAllTors) most_to_ = std::max(most_to_, streams_to(dst));
+  float& most_from = group_of(src).most_from;
+  most_from = std::max(most_from, static_cast<float>(streams_from_[src] += change));
+  if (dst != kAllTors) group_of(dst).most_to = std::max(group_of(dst).most_to, streams_to(dst));
 }
 
-bool NoRotors::core_has_room() const {
-  const double core = in_mbps(fabric_.core_share()) * static_cast<double>(fabric_.tors);
-  return all_streams_ + in_mbps(fabric_.packet.speed) <= core;
-}
+bool NoRotors::core_has_room() const { return all_streams_ + fastest_link_ <= core_; }
 
-float NoRotors::sure_rate() const {
+float NoRotors::sure_rate(const Group& group) const {
   if (any_down_) return kResidue;
-  return in_mbps(left_out_.may_fill_links ? fabric_.packet.speed : fabric_.core_share());
+  return left_out_.may_fill_links ? group.link : std::min(group.link, sure_share_);
 }
 
-float NoRotors::room_at_receivers() const {
+bool NoRotors::any_source_unsure() const {
+  return std::ranges::any_of(groups_, [&](const Group& group) { return group.most_from > sure_rate(group); });
+}
+
+float NoRotors::room_at_receiver(const Group& group) const {
   if (!fabric_.relays_over_circuits()) return std::numeric_limits<float>::max();
-  return std::max(in_mbps(fabric_.packet.speed) - spread_to_each(), 0.0F);
+  return std::max(group.link - spread_to_each(), 0.0F);
+}
+
+bool NoRotors::any_receiver_full() const {
+  return std::ranges::any_of(groups_,
+                             [&](const Group& group) { return group.most_to > room_at_receiver(group); });
 }
 
 bool NoRotors::far_from_full() const {
-  return !flows_changed_ && most_from_ <= sure_rate() && most_to_ <= room_at_receivers() &&
+  return !flows_changed_ && !any_source_unsure() && !any_receiver_full() &&
          (!left_out_.may_fill_links || core_has_room());
 }
 
 std::size_t NoRotors::solve(Demands& demands, Duration /*span*/, Detailed& detailed, Excesses& /*left*/) {
   flows_changed_ = false;
-  most_from_ = most_to_ = 0;
+  for (Group& group : groups_) group = {group.link};
   for (const TorId tor : streams_from_.ids()) {
-    most_from_ = std::max(most_from_, static_cast<float>(streams_from_[tor]));
-    most_to_ = std::max(most_to_, streams_to(tor));
+    Group& group = group_of(tor);
+    group.most_from = std::max(group.most_from, static_cast<float>(streams_from_[tor]));
+    group.most_to = std::max(group.most_to, streams_to(tor));
   }
   // Flows take whatever is left of the core, which the sums do not show. Every ToR must be told when the core
   // is lent or taken back, so it is lent only once some ToR needs it.
   const bool any_flows = std::ranges::any_of(
       detailed.ids(), [&](TorId src) { return std::ranges::any_of(demands[src], &PairRates::elastic); });
   left_out_.may_fill_links =
-      !any_flows && !any_down_ && core_has_room() && (left_out_.may_fill_links || most_from_ > sure_rate());
+      !any_flows && !any_down_ && core_has_room() && (left_out_.may_fill_links || any_source_unsure());
   std::size_t work = fabric_.tors * kWorkForSum;
-  if (const float sure = sure_rate(); most_from_ > sure) {
+  if (any_source_unsure()) {
     for (const TorId src : streams_from_.ids()) {
-      if (streams_from_[src] > sure) detailed.add(src);
+      if (streams_from_[src] > sure_rate(group_of(src))) detailed.add(src);
     }
   }
-  if (const float room = room_at_receivers(); most_to_ > room) {
+  if (any_receiver_full()) {
     IdVector<TorId, bool> full(fabric_.tors);
-    for (const TorId dst : full.ids()) full[dst] = streams_to(dst) > room;
+    for (const TorId dst : full.ids()) full[dst] = streams_to(dst) > room_at_receiver(group_of(dst));
     detailed.add_senders_to(full);
     work += fabric_.tors * kWorkForSearch;
   }

@@ -40,20 +40,21 @@ std::size_t PacketSolver::solve(std::span<const TorId> tors, const LeftOut& othe
     const float rest = demand.wanted - demand.direct - demand.relayed.sent - demand.statics.sent;
     return leads(demand) && rest > demand.wanted * kRounding ? rest : 0;
   };
-  const float link = in_mbps(fabric_.packet.speed);
   wanted_.clear();
   for (const TorId src : tors) {
     const std::vector<PairRates>& own = demands[src];
     wanted_.push_back(
-        std::min(sum_of(own.size(), [&](std::size_t index) { return left(own[index]); }), link));
+        std::min(sum_of(own.size(), [&](std::size_t index) { return left(own[index]); }), link_of(src)));
   }
   const float all = sum_of(wanted_.size(), [&](std::size_t index) { return wanted_[index]; });
-  const float each_tor = std::min(water_level(wanted_, std::identity(), core()), link);
+  const float core_left = core();
+  const float each_tor = water_level(wanted_, std::identity(), core_left);
   std::size_t work = 0;
   for (std::size_t index = 0; index < tors.size(); ++index) {
     std::vector<PairRates>& own = demands[tors[index]];
-    const float level = water_level(own, left, each_tor);
-    const float spare = std::max(std::min(link - wanted_[index], core() - all), 0.0F);
+    const float link = link_of(tors[index]);
+    const float level = water_level(own, left, std::min(each_tor, link));
+    const float spare = std::max(std::min(link - wanted_[index], core_left - all), 0.0F);
     for (PairRates& demand : own) {
       demand.packet = {.sent = std::min(left(demand), level), .spare = leads(demand) ? spare : 0};
       demand.has_path |= leads(demand);
@@ -73,10 +74,9 @@ std::size_t PacketSolver::take_losses(std::span<const TorId> tors, Demands& dema
   if (!works() || (unshared.empty() && std::ranges::none_of(tors, has_losses))) return 0;
   share_out(tors, demands, unshared);
   const float core_room = survey(tors, demands);
-  const float link = in_mbps(fabric_.packet.speed);
   const auto fitting = [&](const PairRates& demand) {
     if (demand.dst == kAllTors) return 1.0F;
-    const float room = std::max(link - sent_to_[demand.dst], 0.0F);
+    const float room = std::max(link_of(demand.dst) - sent_to_[demand.dst], 0.0F);
     return asked_to_[demand.dst] > room ? room / asked_to_[demand.dst] : 1;
   };
   const auto asked_by = [&](const std::vector<PairRates>& own) {
@@ -86,7 +86,7 @@ std::size_t PacketSolver::take_losses(std::span<const TorId> tors, Demands& dema
   };
   // A ToR that has less than it wanted has found the core full, and then nothing more fits anyway.
   for (std::size_t index = 0; index < tors.size(); ++index)
-    wanted_[index] = std::min(asked_by(demands[tors[index]]), link - wanted_[index]);
+    wanted_[index] = std::min(asked_by(demands[tors[index]]), link_of(tors[index]) - wanted_[index]);
   const float level = water_level(wanted_, std::identity(), core_room);
   const float all = sum_of(wanted_.size(), [&](std::size_t index) { return wanted_[index]; });
   IdVector<TorId, float> relieved(fabric_.tors);
@@ -155,9 +155,10 @@ void PacketSolver::find_losses(std::span<const TorId> tors, Demands& demands) {
   for_each_stream([&](PairRates& demand) {
     (demand.dst == kAllTors ? spread : sent_to_[demand.dst]) += demand.packet.sent;
   });
-  const float room = std::max(in_mbps(fabric_.packet.speed) - (spread / spread_over_), 0.0F);
   for_each_stream([&](PairRates& demand) {
-    if (demand.dst != kAllTors && sent_to_[demand.dst] > room * (1 + kRounding))
+    if (demand.dst == kAllTors) return;
+    const float room = std::max(link_of(demand.dst) - (spread / spread_over_), 0.0F);
+    if (sent_to_[demand.dst] > room * (1 + kRounding))
       demand.packet.lost = demand.packet.sent * (1 - (room / sent_to_[demand.dst]));
   });
 }

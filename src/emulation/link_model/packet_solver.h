@@ -32,6 +32,7 @@ class PacketSolver {
 
  private:
   [[nodiscard]] bool works() const;
+  [[nodiscard]] float link_of(TorId tor) const { return in_mbps(fabric_.packet_speed(tor)); }
   // What the other ToRs leave of it.
   [[nodiscard]] float core() const {
     return (in_mbps(fabric_.core_share()) * static_cast<float>(fabric_.tors)) - others_.streams;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "fabric/rack_classes.h"
+
 namespace heliostat {
 namespace {
 
@@ -80,10 +82,10 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
 // A sender takes more than its even share of the core only if some share shows it spare room. One that
 // assures nothing does so for all its pairs, and need not be told again when their rates change.
 void RateNews::set_standing_shares(const LeftOut& left_out) {
-  const PacketNetwork& packet = site_.fabric.packet;
-  const bool lends_core = left_out.may_fill_links && site_.fabric.core_share() < packet.speed;
+  const Rate fastest = site_.fabric.fastest_packet_speed();
+  const bool lends_core = left_out.may_fill_links && sure_core_share(site_.fabric) < fastest;
   if (lends_core != standing_.empty()) return;
-  standing_.assign(lends_core ? 1 : 0, {.dst = kAllTors, .packet = {.most = packet.speed}});
+  standing_.assign(lends_core ? 1 : 0, {.dst = kAllTors, .packet = {.most = fastest}});
   for (const TorId tor : shares_.ids()) {
     if (shares_[tor].empty()) changed_.add(tor);
   }

@@ -112,7 +112,7 @@ float SourceQueues::backlog_on_circuits(TorId dst) const {
 
 // Flows that were heard of too late to matter are left out.
 bool SourceQueues::take_flow(const LoadChange& flow, Time start) {
-  const Rate uplinks = fabric_.all_links();
+  const Rate uplinks = fabric_.all_links(tor_);
   const double sent = static_cast<double>(in_mbps(std::min<Rate>(flow.rate, uplinks))) *
                       in_us(std::max(start - flow.at, 0ns));
   if (sent >= in_bits(flow.flow)) return false;
@@ -390,7 +390,7 @@ SourceQueues::Queue& SourceQueues::queue_for(TorId dst, bool elastic) {
   const auto place = queues_.begin() + (found - demands_.begin());
   if (found != demands_.end() && found->dst == dst && found->elastic == elastic) return *place;
   demands_.insert(found, {.dst = dst, .elastic = elastic, .spread = dst == kAllTors ? 1.0F : 0});
-  const Rate uplinks = fabric_.all_links();
+  const Rate uplinks = fabric_.all_links(tor_);
   return *queues_.insert(place, {.speed = elastic ? 0 : in_mbps(uplinks)});
 }
 

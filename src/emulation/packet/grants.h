@@ -15,7 +15,11 @@ namespace heliostat::packet {
 class Grants {
  public:
   // The fabric outlives the grants.
-  explicit Grants(const Fabric& fabric) : fabric_(&fabric), pairs_(fabric.tors) {}
+  Grants(const Fabric& fabric, TorId receiver)
+      : fabric_(&fabric),
+        all_links_(fabric.all_links(receiver)),
+        fallback_(fabric.fallback_rate(receiver)),
+        pairs_(fabric.tors) {}
 
   [[nodiscard]] const RoundRobin& sources() const { return sources_; }
   void set_waiting(TorId src, bool waiting) { sources_.set(src.value, waiting); }
@@ -38,7 +42,7 @@ class Grants {
     const Fabric& fabric = *fabric_;
     const auto find_room = [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
-      if (std::cmp_greater(room, fabric.all_links() * 2 / fabric.link)) return false;
+      if (std::cmp_greater(room, all_links_ * 2 / fabric.link)) return false;
       ++room;
       return true;
     };
@@ -47,7 +51,7 @@ class Grants {
       for (unspent += fabric.link * circuits(TorId(src)); unspent >= fabric.link; unspent -= fabric.link)
         find_room(src);
     });
-    take_turns(downlinks_, fabric.fallback_rate() + (fabric.link * last_hops), find_room);
+    take_turns(downlinks_, fallback_ + (fabric.link * last_hops), find_room);
     take_turns(servers_, fabric.servers, [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
       if (room == 0 || !grant(TorId(src))) return false;
@@ -74,6 +78,8 @@ class Grants {
   }
 
   const Fabric* fabric_;
+  Rate all_links_;
+  Rate fallback_;
   RoundRobin sources_;  // Those with flows that wait at their servers.
   Links downlinks_;
   Links servers_;

@@ -13,14 +13,13 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       topology_(fabric),
       routes_(topology_, Outages().with(fabric, absent_tors_of(fabric))),
       core_(fabric),
-      core_queue_(std::max(fabric.packet.speed * fabric.rotors.slot, fabric.data_plane.packet * 2)),
       packet_time_(time_to_send(fabric.data_plane.packet, fabric.link)),
       cycle_(fabric.rotors.slot * static_cast<std::int64_t>(topology_.rotor_slots())),
       relays_(fabric.relays_over_circuits()),
       downlinks_queue_(!fabric.servers_keep_up()) {
   stations_.reserve(fabric.tors);
   for (const TorId id : id_range<TorId>(0, fabric.tors)) {
-    Station& station = stations_.emplace_back(Tor(fabric, topology_, id), Standings(fabric, topology_),
+    Station& station = stations_.emplace_back(Tor(fabric, topology_, id), Standings(fabric, topology_, id),
                                               DownlinkMeter(fabric));
     station.uplinks.resize(fabric.spine_count());
     station.direct.resize(fabric.tors);
@@ -226,7 +225,8 @@ void Network::note_sent(TorId id, Packet& packet) {
 void Network::wake_core_link(TorId id) {
   if (!fabric_.packet.exists() || core_[id].entering) return;
   std::optional<Packet> packet = tor(id).next_for_core(core_[id].cursor, [&](TorId dst) {
-    return has_room(id, dst, {core_.waiting_for(dst), core_queue_}) ? way_into(id, dst) : Way::kStreamsOnly;
+    return has_room(id, dst, {core_.waiting_for(dst), core_queue(dst)}) ? way_into(id, dst)
+                                                                        : Way::kStreamsOnly;
   });
   if (!packet) return;
   note_sent(id, *packet);
@@ -238,7 +238,7 @@ void Network::entered_core(TorId src) {
   const Packet packet = *std::exchange(core_[src].entering, std::nullopt);
   if (!core_.queue(packet, fabric_.buffer - Bytes(random_.below(fabric_.buffer.value / 64)))) drop(packet);
   if (core_.waiting_for(packet.dst) >
-      std::min(fabric_.packet.speed * fabric_.rotors.slot * 3, fabric_.buffer / 2))
+      std::min(fabric_.packet_speed(packet.dst) * fabric_.rotors.slot * 3, fabric_.buffer / 2))
     stations_[packet.dst].crowded_until = events_.now() + cycle_;
   feed_from_core(packet.dst);
   wake_core_link(src);
@@ -317,8 +317,13 @@ std::optional<Packet> Network::next_for_static(TorId id, SpineId spine) {
   return packet;
 }
 
+// Flows yield to a longer queue for this receiver.
+Bytes Network::core_queue(TorId dst) const {
+  return std::max(fabric_.packet_speed(dst) * fabric_.rotors.slot, fabric_.data_plane.packet * 2);
+}
+
 bool Network::core_has_room(TorId dst) const {
-  return fabric_.packet.exists() && core_.waiting_for(dst) < core_queue_;
+  return fabric_.packet.exists() && core_.waiting_for(dst) < core_queue(dst);
 }
 
 bool Network::has_room(TorId src, TorId dst, Tor::Crowd crowd) const {

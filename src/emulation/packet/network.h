@@ -93,6 +93,7 @@ class Network {
   std::optional<Packet> next_for_rotor(TorId id, Uplink& uplink);
   std::optional<Packet> next_for_static(TorId id, SpineId spine);
   // Then streams leave relays that are nearly full, and take the packet network.
+  [[nodiscard]] Bytes core_queue(TorId dst) const;
   [[nodiscard]] bool core_has_room(TorId dst) const;
   [[nodiscard]] bool has_room(TorId src, TorId dst, Tor::Crowd crowd) const;
   [[nodiscard]] Way way_into(TorId src, TorId dst) const;
@@ -114,7 +115,6 @@ class Network {
   RouteTable routes_;
   IdVector<TorId, Station> stations_;
   PacketCore core_;
-  Bytes core_queue_;  // For one receiver. Flows yield to a longer one.
   Picos packet_time_;
   Picos cycle_;
   bool relays_;           // Over circuits.

@@ -20,7 +20,8 @@ class PacketCore {
   };
 
   // The fabric outlives the core.
-  explicit PacketCore(const Fabric& fabric) : fabric_(fabric), ports_(fabric.tors) {}
+  explicit PacketCore(const Fabric& fabric)
+      : fabric_(fabric), rate_(fabric.packet_core()), ports_(fabric.tors) {}
 
   Port& operator[](TorId tor) { return ports_[tor]; }
   [[nodiscard]] Bytes waiting_for(TorId tor) const { return ports_[tor].waiting.bytes(); }
@@ -29,15 +30,15 @@ class PacketCore {
   // those that wait for the core take turns.
   Picos enter(Picos now, TorId src, const Packet& packet) {
     ports_[src].entering = packet;
-    const Rate core = fabric_.core_share() * static_cast<std::int64_t>(fabric_.tors);
     // A packet can take under a picosecond, so the time is rounded for many together.
-    if (const Picos free_at = busy_since_ + time_to_send(taken_, core); free_at < now || taken_ > mib(1024)) {
+    if (const Picos free_at = busy_since_ + time_to_send(taken_, rate_);
+        free_at < now || taken_ > mib(1024)) {
       busy_since_ = std::max(free_at, now);
       taken_ = Bytes();
     }
     taken_ += packet.bytes();
-    return std::max(now + time_to_send(packet.bytes(), fabric_.packet.speed),
-                    busy_since_ + time_to_send(taken_, core));
+    return std::max(now + time_to_send(packet.bytes(), fabric_.packet_speed(src)),
+                    busy_since_ + time_to_send(taken_, rate_));
   }
   // False if it is a stream's, and the queue is longer than `limit`.
   [[nodiscard]] bool queue(const Packet& packet, Bytes limit) {
@@ -50,11 +51,12 @@ class PacketCore {
     Port& port = ports_[dst];
     if (port.leaving || port.waiting.empty()) return std::nullopt;
     port.leaving = buffer_.pop_oldest(port.waiting);
-    return time_to_send(port.leaving->bytes(), fabric_.packet.speed);
+    return time_to_send(port.leaving->bytes(), fabric_.packet_speed(dst));
   }
 
  private:
   const Fabric& fabric_;
+  Rate rate_;
   IdVector<TorId, Port> ports_;
   PacketBuffer buffer_;
   Picos busy_since_{};

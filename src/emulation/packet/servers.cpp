@@ -8,9 +8,11 @@ using std::chrono::round;
 
 Servers::Servers(const Fabric& fabric, EventQueue& events)
     : fabric_(fabric), events_(events), network_(fabric, events, *this) {
-  racks_.resize(fabric.tors, {.unsent = IdVector<TorId, std::deque<Unsent>>(fabric.tors),
-                              .streams = WaitingStreams(fabric),
-                              .grants = Grants(fabric)});
+  for (const TorId tor : id_range<TorId>(0, fabric.tors)) {
+    racks_.push_back({.unsent = IdVector<TorId, std::deque<Unsent>>(fabric.tors),
+                      .streams = WaitingStreams(fabric),
+                      .grants = Grants(fabric, tor)});
+  }
 }
 
 Outcome Servers::outcome() && {

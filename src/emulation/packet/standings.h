@@ -11,13 +11,13 @@ namespace heliostat::packet {
 // source that always comes just after another would find every queue full, and starve.
 class Standings {
  public:
-  Standings(const Fabric& fabric, const Topology& topology)
+  Standings(const Fabric& fabric, const Topology& topology, TorId receiver)
       : most_behind_(std::max(fabric.link * fabric.rotors.slot, fabric.data_plane.packet) *
-                     static_cast<std::int64_t>(
-                         std::max<std::size_t>((fabric.rotors.spines + fabric.statics.spines +
-                                                static_cast<std::size_t>(fabric.packet.speed / fabric.link)) *
-                                                   topology.rotor_slots(),
-                                               1))),
+                     static_cast<std::int64_t>(std::max<std::size_t>(
+                         (fabric.rotors.spines + fabric.statics.spines +
+                          static_cast<std::size_t>(fabric.packet_speed(receiver) / fabric.link)) *
+                             topology.rotor_slots(),
+                         1))),
         sent_(fabric.tors) {}
 
   // A source that had nothing to send is not behind.

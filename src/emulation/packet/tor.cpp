@@ -22,7 +22,7 @@ Tor::Tor(const Fabric& fabric, const Topology& topology, TorId id)
       rotors_in_slot_(rotor_in_slot_ * static_cast<std::int64_t>(fabric.rotors.spines)),
       link_in_slot_(fabric.link * fabric.rotors.slot),
       statics_in_slot_(link_in_slot_ * static_cast<std::int64_t>(fabric.statics.spines)),
-      core_in_slot_(fabric.packet.speed * fabric.rotors.slot),
+      core_in_slot_(fabric.packet_speed(id) * fabric.rotors.slot),
       link_in_cycle_(link_in_slot_ * static_cast<std::int64_t>(topology.rotor_slots())),
       servers_in_slot_(fabric.servers * fabric.rotors.slot),
       jitter_(id.value),

@@ -17,13 +17,17 @@ TorId CabledLight::sender_behind(Plug plug) const {
 }
 
 TorId CabledLight::dst_of(TorId src) const {
+  if (!cabling_.has_ends(src)) return kNoTor;
   const Plug next = after(cabling_.entry(src));
   return next.fibre == SpineCabling::kNoFibre ? next.tor : after(cabling_.fibres()[next.fibre].to).tor;
 }
 
-TorId CabledLight::src_of(TorId dst) const { return sender_behind(before(cabling_.exit(dst))); }
+TorId CabledLight::src_of(TorId dst) const {
+  return cabling_.has_ends(dst) ? sender_behind(before(cabling_.exit(dst))) : kNoTor;
+}
 
 bool CabledLight::carried(TorId src, TorId dst, Time since) const {
+  if (!cabling_.has_ends(src) || !cabling_.has_ends(dst)) return false;
   const End entry = cabling_.entry(src);
   const End exit = cabling_.exit(dst);
   const Plug next = after(entry);

@@ -132,7 +132,7 @@ class SwitchNode final : public Node {
   }
 
   void inject(const PortFault& fault) {
-    if (!agent_) return;
+    if (!agent_ || !site_.cabling.has_port(spine_, fault.tor)) return;
     crossbar_.set_loss(fault);
     const SpineCabling::End entry = SpineCabling(site_.cabling, site_.fabric.tors, spine_).entry(fault.tor);
     if (Optics* optics = emulated(site_.cabling.entry(spine_, fault.tor).device))

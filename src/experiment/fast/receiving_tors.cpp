@@ -38,7 +38,8 @@ ReceivingTors::ReceivingTors(const Site& site, HostId host, const Paths& paths, 
       timeline_(site.fabric, ledger),
       receivers_(site, host, piece, outlet, ledger, timeline_, events_),
       by_tor_(site.layout.tors_of(host).size()),
-      rises_(by_tor_.size()) {
+      rises_(by_tor_.size()),
+      spare_packet_rate_(by_tor_.size()) {
   receivers_.expect_no_copies();
   paths_changed(kTraceStart - 1s, paths);
 }
@@ -51,7 +52,9 @@ void ReceivingTors::paths_changed(Time at, const Paths& paths) {
     room_.rotors = std::min(room_.rotors, in_bits(downlinks.rotors));
     room_.statics = std::min(room_.statics, in_bits(downlinks.statics));
     room_.packets = std::min(room_.packets, in_bits(downlinks.packet));
+    spare_packet_rate_[index_of(tor)] = in_bits(downlinks.packet);
   }
+  for (BitRate& spare : spare_packet_rate_) spare -= room_.packets;
 }
 
 void ReceivingTors::hear(Time now, const LoadAnswer& answer) {
@@ -112,6 +115,12 @@ void ReceivingTors::serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& 
   }
 }
 
+ReceivingTors::Load ReceivingTors::load_at(std::size_t index) const {
+  Load load = Load::of(by_tor_[index]);
+  load.packets -= spare_packet_rate_[index];
+  return load;
+}
+
 // It takes every rise to come before any fall, and so errs on the safe side.
 bool ReceivingTors::may_lack_room() {
   if (receivers_.any_dead()) return true;
@@ -123,7 +132,7 @@ bool ReceivingTors::may_lack_room() {
     }
     Load& rise = rises_[index_of(change.dst)];
     rise.add_rise(change.by);
-    peak_.raise_to(Load::of(by_tor_[index_of(change.dst)]) + rise);
+    peak_.raise_to(load_at(index_of(change.dst)) + rise);
   }
   for (const InflowChange& change : changes_) {
     if (change.dst != kAllTors) rises_[index_of(change.dst)] = {};
@@ -159,7 +168,7 @@ std::span<const InflowChange> ReceivingTors::book_rounds(Time until) {
     book_round();
   }
   peak_ = {};
-  for (const Inflow& inflow : by_tor_) peak_.raise_to(Load::of(inflow));
+  for (std::size_t index = 0; index < by_tor_.size(); ++index) peak_.raise_to(load_at(index));
   for (const InflowChange& change : left) peak_.add_rise(change.by);
   return left;
 }

@@ -53,6 +53,8 @@ class ReceivingTors {
   };
 
   [[nodiscard]] std::size_t index_of(TorId tor) const { return tor.value - first_.value; }
+  // What a ToR is sent by name, less what its packet link takes beyond the slowest, which `room_` holds.
+  [[nodiscard]] Load load_at(std::size_t index) const;
   bool may_lack_room();
   void apply(const InflowChange& change);
   // Returns the changes that come later.
@@ -81,6 +83,7 @@ class ReceivingTors {
   Inflow spread_;
   Load peak_;                // Of named pairs. It may be too high.
   std::vector<Load> rises_;  // Scratch.
+  std::vector<BitRate> spare_packet_rate_;
   std::vector<RelayLoss> losses_;
   std::vector<InflowChange> changes_;
   std::vector<InflowChange> later_changes_;  // Of the round that has yet to end.

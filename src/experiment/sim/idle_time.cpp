@@ -140,12 +140,12 @@ class CutFinder {
   // links could carry. A brief stream can outrun those too, and what it leaves queued drains likewise.
   Duration time_to_drain(const TraceRow& row) {
     const auto time_at = [&](Rate rate) { return std::min(row.bytes, rate * kMaxTraceLength) / rate; };
-    const Rate all_links = std::min(fabric_.servers, fabric_.all_links());
-    const auto queue_at = [&](Duration& until) {
+    const auto queue_at = [&](TorId tor, Duration& until) {
+      const Rate all_links = std::min(fabric_.servers, fabric_.all_links(tor));
       return until = std::min(std::max(until, row.start) + time_at(all_links / 4), kMaxTraceLength);
     };
-    const Duration sent = queue_at(sends_until_[row.src]);
-    const Duration received = row.dst == kAllTors ? sent : queue_at(receives_until_[row.dst]);
+    const Duration sent = queue_at(row.src, sends_until_[row.src]);
+    const Duration received = row.dst == kAllTors ? sent : queue_at(row.dst, receives_until_[row.dst]);
     const Rate server = fabric_.servers / std::max<std::int64_t>(row.servers.per_tor, 1);
     const Duration alone = time_at(std::max(std::min(fabric_.link, server) / 2, Rate(1)));
     return std::max({alone, std::max(sent, received) - row.start, row.duration}) - row.duration;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fabric/cabling.h"
+#include "fabric/rack_classes.h"
 #include "fabric/toml_file.h"
 #include "formats/notice_file.h"
 #include "formats/reservation_file.h"
@@ -49,6 +50,7 @@ Result<> aim_at_port(std::string_view numbers, const Fabric& fabric, Fault& faul
       fault.action != FaultAction::kRestart)
     return bad_input("a port takes only kill, which fails it, lose-packets, and restart, which repairs it");
   fault.port = HELIO_TRY(parse_tor(trim(numbers.substr(colon + 1)), fabric.tors));
+  HELIO_TRY(check_has_port(fabric, spine, fault.port.value()));
   fault.target = node_of(spine);
   return {};
 }
@@ -75,6 +77,10 @@ Drain read_part(const TomlValue& entry, const Fabric& fabric, const Cabling& cab
   id("device", kMaxDevices, part.device);
   if (part.device.has_value() == (part.spine || part.tor))
     entry["action"].reject("needs spine, tor, both for one port, or else device");
+  if (part.spine && part.tor) {
+    if (const Result<> cabled = check_has_port(fabric, *part.spine, *part.tor); !cabled)
+      entry["tor"].reject(cabled.error().message);
+  }
   if (!part.device) return part;
   const Result<Drain> found = Drain::of_device(cabling, part.device->value);
   if (!found) entry["device"].reject(found.error().message);

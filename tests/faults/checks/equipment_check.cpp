@@ -1,21 +1,25 @@
 #include "faults/checks/equipment_check.h"
 
+#include "faults/scenario.h"
 #include "faults/violation.h"
 
 namespace heliostat::faults {
 
 void EquipmentCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& message) {
   const bool duplex = site_.fabric.demand_aware.duplex;
-  if (!duplex && site_.cabling.plain()) return;
+  if (!duplex && site_.cabling.plain() && site_.fabric.classes.empty()) return;
   for (; checked_ < history_.epoch(); checked_ = checked_.next()) {
     const History::Step& step = history_.at(checked_.next());
     check_wiring(step.wiring);
     if (duplex) count_displaced(history_.at(checked_).wiring, step.stage);
   }
   const auto* prepare = std::get_if<SwitchPrepare>(&message);
-  if (prepare == nullptr || !duplex) return;
+  if (prepare == nullptr) return;
   for (const auto& [spine, src, dst] : prepare->circuits) {
-    require(std::ranges::count(prepare->circuits, Circuit{spine, dst, src}) > 0, Check::kEquipment,
+    require(from.node.role != Role::kController || has_both_ports(site_.fabric, {spine, src, dst}),
+            Check::kEquipment, "{} prepared {}->{} on spine {}, where one has no port", from.node, src, dst,
+            spine);
+    require(!duplex || std::ranges::count(prepare->circuits, Circuit{spine, dst, src}) > 0, Check::kEquipment,
             "{} prepared {}->{} on spine {} without its reverse", from.node, src, dst, spine);
   }
 }
@@ -25,6 +29,8 @@ void EquipmentCheck::check_wiring(const Wiring& wiring) {
   for (const auto& [spine, src, dst] : wiring.circuits()) {
     require(!site_.fabric.demand_aware.duplex || wiring.has({spine, dst, src}), Check::kEquipment,
             "epoch {} has {}->{} on spine {} without its reverse", checked_.next(), src, dst, spine);
+    require(has_both_ports(site_.fabric, {spine, src, dst}), Check::kEquipment,
+            "epoch {} has {}->{} on spine {}, where one has no port", checked_.next(), src, dst, spine);
     const BundleId bundle = site_.cabling.bundle(spine, src, dst);
     require(++taken[bundle] <= site_.cabling.capacity(bundle), Check::kEquipment,
             "epoch {} leaves no fibre for {}->{} on spine {}", checked_.next(), src, dst, spine);

@@ -5,9 +5,9 @@
 
 namespace heliostat::faults {
 
-// The controller asks only for what the equipment can carry: after every stage each duplex link is whole and
-// no bundle holds more circuits than it has fibres, and no prepare names half of a link. EpochCheck shows
-// that commands are those stages, and Devices that the agent keeps to the light.
+// The controller asks only for what the equipment can carry: after every stage each circuit has its ports,
+// each duplex link is whole and no bundle holds more circuits than it has fibres, and no prepare names half
+// of a link. EpochCheck shows that commands are those stages, and Devices that the agent keeps to the light.
 class EquipmentCheck : public Witness {
  public:
   EquipmentCheck(const Site& site, const History& history, Coverage& coverage)

@@ -212,6 +212,7 @@ void SwitchLinks::add_lost_ports(SpineId spine, std::vector<SwitchPort>& ports) 
   if (status.lost_devices.empty()) return;
   const auto lost = [&](DevicePort at) { return std::ranges::binary_search(status.lost_devices, at.device); };
   for (const TorId tor : id_range<TorId>(0, layout_.tors)) {
+    if (!cabling_.has_port(spine, tor)) continue;
     if (lost(cabling_.entry(spine, tor))) ports.push_back({tor, false});
     if (lost(cabling_.exit(spine, tor))) ports.push_back({tor, true});
   }

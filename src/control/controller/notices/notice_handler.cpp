@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "control/controller/requests/request_fence.h"
 #include "control/controller/requests/request_text.h"
+#include "fabric/rack_classes.h"
 
 namespace heliostat {
 namespace {
@@ -230,9 +231,10 @@ JobReadiness NoticeHandler::readiness(const Forecaster& forecaster, std::string_
         if (dst != kNoTor && switches_.carries({spine, src, dst})) lit.push_back(dst);
       }
     }
-    ready.circuits_wanted += pair.circuits;
+    const int wanted = std::min<int>(pair.circuits, shared_spines(state_.fabric(), pair.src, pair.dst));
+    ready.circuits_wanted += wanted;
     ready.circuits_lit +=
-        std::clamp<std::int64_t>(std::ranges::count(lit, pair.dst) - pair.beside, 0, pair.circuits);
+        std::clamp<std::int64_t>(std::ranges::count(lit, pair.dst) - pair.beside, 0, wanted);
   }
   return ready;
 }

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "control/controller/requests/fibre_count.h"
+#include "fabric/rack_classes.h"
 #include "fabric/recabling.h"
 
 namespace heliostat {
@@ -14,8 +15,15 @@ std::string cannot_carry(const Circuit& circuit, std::string_view why) {
                      circuit.dst, why);
 }
 
+Result<> check_ends(const Fabric& fabric, const Circuit& circuit) {
+  HELIO_TRY(check_has_port(fabric, circuit.spine, circuit.src));
+  return check_has_port(fabric, circuit.spine, circuit.dst);
+}
+
 // Empty if it fits.
 std::string why_misfit(const Site& site, const FibreCount& count, const Circuit& circuit) {
+  if (const Result<> cabled = check_ends(site.fabric, circuit); !cabled)
+    return cannot_carry(circuit, cabled.error().message);
   if (!site.cabling.joins(circuit.spine, circuit.src, circuit.dst))
     return cannot_carry(circuit, "no fibre joins their devices");
   return count.overfull_bundle(circuit)
@@ -52,6 +60,7 @@ Checked<> add_stage(const Site& site, std::span<const Change> changes, FibreCoun
   for (const auto& [spine, src, dst] : changes) {
     if (dst == kNoTor) continue;
     const Circuit circuit{spine, src, dst};
+    HELIO_TRY(check_ends(site.fabric, circuit));
     if (site.fabric.demand_aware.duplex && !count.wiring().has(circuit) &&
         is_named_with_another(changes, circuit))
       return bad_input("{}",

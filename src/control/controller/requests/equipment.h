@@ -1,4 +1,5 @@
-// Holds operators' requests to what the equipment can carry: its cabling, and whether circuits are duplex.
+// Holds operators' requests to what the equipment can carry: its ports and cabling, and whether circuits are
+// duplex.
 #pragma once
 
 #include "control/controller/state/committed_state.h"
@@ -7,7 +8,7 @@
 namespace heliostat {
 
 inline bool limits_nothing(const Site& site) {
-  return site.cabling.plain() && !site.fabric.demand_aware.duplex;
+  return site.cabling.plain() && site.cabling.has_all_ports() && !site.fabric.demand_aware.duplex;
 }
 
 // On a duplex fabric, the pins and unpins with both directions of each.

@@ -90,7 +90,7 @@ std::vector<Setting> changes_asked_for(const Fabric& running, const ApplyFabric&
   std::vector<Setting> changes = settings_unlike(request.settings, list_settings(running));
   if (tors_of(request) > running.tors) {
     std::erase_if(changes, [](const Setting& each) {
-      return each.name == "tors" || each.name.ends_with(".matchings");
+      return each.name == "tors" || each.name == kClassSetting || each.name.ends_with(".matchings");
     });
   }
   return changes;

@@ -130,7 +130,8 @@ bool FibreCount::has_ports_for(const Circuit& circuit) const {
   const auto are_free = [&matching = wiring_[circuit.spine]](TorId src, TorId dst) {
     return matching.dst_of(src) == kNoTor && matching.src_of(dst) == kNoTor;
   };
-  return are_free(circuit.src, circuit.dst) &&
+  return site_->cabling.has_port(circuit.spine, circuit.src) &&
+         site_->cabling.has_port(circuit.spine, circuit.dst) && are_free(circuit.src, circuit.dst) &&
          (!site_->fabric.demand_aware.duplex || are_free(circuit.dst, circuit.src));
 }
 

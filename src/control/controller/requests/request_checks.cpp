@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/fabric_requests.h"
+#include "fabric/rack_classes.h"
 #include "protocol/request_kinds.h"
 
 namespace heliostat {
@@ -133,6 +134,9 @@ Checked<> check_drain(const Site& site, PathCounts& counts, const CommittedState
   const Drain& part = added.parts.front();
   if (part.device && site.cabling.spine_of(*part.device) != part.spine)
     return bad_input("the leader's fabric has no such device as {}", *part.device);
+  for (const auto& [spine, tor, device] : added.parts) {
+    if (spine && tor) HELIO_TRY(check_has_port(site.fabric, *spine, *tor));
+  }
   if (part.spine && part.spine->value < site.layout.first_switch)
     return bad_input("this cluster does not route over spine {}: drain it in the ToRs' own routing",
                      *part.spine);

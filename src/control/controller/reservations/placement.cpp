@@ -193,6 +193,7 @@ std::optional<std::vector<Circuit>> Placement::lit_goal(std::span<const Circuit>
 
 std::size_t Placement::most_circuits_at(SwitchPort port) const {
   return std::ranges::count_if(fixed_.wiring().spines(), [&](SpineId spine) {
+    if (!view_.site.cabling.has_port(spine, port.tor)) return false;
     const Matching& matching = fixed_.wiring()[spine];
     const TorId peer = port.receives ? matching.src_of(port.tor) : matching.dst_of(port.tor);
     return peer == kNoTor || operators_.wiring().has(port.receives ? Circuit{spine, peer, port.tor}
@@ -289,8 +290,10 @@ bool Placement::has_spare_ports(JobLink link) const {
   bool receives = false;
   for (const SpineId spine : all_.wiring().spines()) {
     if (!view_.switches.usable(spine) || closed_.has({.spine = spine})) continue;
-    sends |= all_.wiring()[spine].dst_of(link.first) == kNoTor;
-    receives |= all_.wiring()[spine].src_of(link.second) == kNoTor;
+    sends |=
+        view_.site.cabling.has_port(spine, link.first) && all_.wiring()[spine].dst_of(link.first) == kNoTor;
+    receives |=
+        view_.site.cabling.has_port(spine, link.second) && all_.wiring()[spine].src_of(link.second) == kNoTor;
   }
   return sends && receives;
 }

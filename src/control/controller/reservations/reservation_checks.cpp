@@ -2,6 +2,7 @@
 
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/request_text.h"
+#include "fabric/rack_classes.h"
 
 namespace heliostat {
 namespace {
@@ -13,12 +14,13 @@ Checked<> check_pairs(const Fabric& fabric, std::span<const ReservedPair> pairs)
       return bad_input("it names the pair from ToR {} to ToR {} twice", pair.src, pair.dst);
     last = &pair;
     const std::int64_t circuits = circuits_for(fabric, pair.rate);
-    if (std::cmp_greater(circuits, fabric.demand_aware.spines)) {
+    if (const int spines = shared_spines(fabric, pair.src, pair.dst); circuits > spines) {
       return because(
           Reason::kNoPort,
-          bad_input(
-              "the rate from ToR {} to ToR {} takes {} circuits, and the fabric has {} demand-aware spines",
-              pair.src, pair.dst, circuits, fabric.demand_aware.spines));
+          bad_input("the rate from ToR {} to ToR {} takes {} circuits, and {} {} demand-aware spines",
+                    pair.src, pair.dst, circuits,
+                    std::cmp_equal(spines, fabric.demand_aware.spines) ? "the fabric has" : "they share",
+                    spines));
     }
     total += circuits;
     if (total > kMostReservedPairs)

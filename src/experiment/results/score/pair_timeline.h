@@ -43,6 +43,7 @@ struct PairTimeline {
   std::int64_t lit = 0;
   std::int64_t rows_open = 0;  // Of the trace and of circuits.
   std::int64_t now_us = 0;
+  bool shares_a_spine = true;                          // Otherwise it is due no circuit, whatever its rate.
   std::int64_t last_needed_us = CircuitRow::kUnknown;  // Of the circuit lit last.
   Microbits offered = 0;
   Microbits direct = 0;
@@ -50,7 +51,9 @@ struct PairTimeline {
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
   // How many circuits the present rate deserves.
-  [[nodiscard]] std::int64_t due(const ScoredLink& link) const { return circuits_due(rate, link.rate); }
+  [[nodiscard]] std::int64_t due(const ScoredLink& link) const {
+    return shares_a_spine ? circuits_due(rate, link.rate) : 0;
+  }
   // Lets time pass at the present rate and number of circuits. Appends the needs that turn out to have
   // ended at `now_us`, if they lasted long enough to count.
   void advance(std::int64_t until_us, const ScoredLink& link, std::vector<ScoredNeed>& ended);

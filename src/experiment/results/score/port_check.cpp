@@ -19,6 +19,8 @@ void PortCheck::add(const CircuitRow& row) {
       row.spine.value < fabric_.spine_count() && fabric_.kind_of(row.spine) == SpineKind::kDemandAware;
   if (row.down_us < row.up_us || row.src == row.dst || !on_demand_aware) {
     object("malformed", nullptr, row);
+  } else if (!fabric_.has_port(row.spine, row.src) || !fabric_.has_port(row.spine, row.dst)) {
+    object("a ToR has no port on the spine", nullptr, row);
   } else if (!cabling_.plain() && std::max(row.src, row.dst).value < fabric_.tors) {
     take_fibre(row);
   }

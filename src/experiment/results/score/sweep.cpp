@@ -1,5 +1,7 @@
 #include "experiment/results/score/sweep.h"
 
+#include "fabric/rack_classes.h"
+
 namespace heliostat {
 namespace {
 
@@ -14,7 +16,8 @@ Duration key_of(std::int64_t at_us) {
 }  // namespace
 
 Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
-    : first_(first),
+    : fabric_(fabric),
+      first_(first),
       end_(end),
       link_{fine_rate(fabric.link), whole_us(fabric.demand_aware.shortest_dark()),
             whole_us(options.window_from), whole_us(options.window_to)},
@@ -71,7 +74,9 @@ void Sweep::start_traffic_up_to(std::int64_t at_us) {
 // Rows start before others end at the same instant, so a pair is never forgotten in the middle of a need.
 PairTimeline& Sweep::open(Pair pair, std::int64_t at_us) {
   end_before(at_us);
-  PairTimeline& timeline = pairs_.try_emplace(pair, PairTimeline{.now_us = at_us}).first->second;
+  const auto [entry, is_new] = pairs_.try_emplace(pair, PairTimeline{.now_us = at_us});
+  PairTimeline& timeline = entry->second;
+  if (is_new) timeline.shares_a_spine = !kept_apart(fabric_, pair.first, pair.second);
   timeline.advance(at_us, link_, ended_);
   count_ended(pair);
   ++timeline.rows_open;

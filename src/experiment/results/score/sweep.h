@@ -49,6 +49,7 @@ class Sweep {
   void note_due(Pair pair, std::int64_t until_us);
   [[nodiscard]] bool lately_due(Pair pair, std::int64_t at_us) const;
 
+  const Fabric& fabric_;
   TorId first_;
   TorId end_;
   ScoredLink link_;
