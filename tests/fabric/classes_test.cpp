@@ -96,14 +96,14 @@ TEST(Classes, NameEachMistake) {
 TEST(Classes, PricesCountOnlyTheUplinksThatExist) {
   const Fabric fabric = mixed("cost.tor_port_price = 10\ncost.demand_aware_port_price = 100\n");
   const FabricCost cost = cost_of(fabric);
-  constexpr std::int64_t kCircuitPorts = (4 * 3) + (6 * 4);
-  constexpr std::int64_t kPacketLinks = (4 * 8) + (12 * 2);
+  constexpr std::int64_t kCircuitPorts = (4L * 3) + (6L * 4);
+  constexpr std::int64_t kPacketLinks = (4L * 8) + (12L * 2);
   EXPECT_THAT(cost.ports.items,
-              ElementsAre((16 * 4) + kCircuitPorts + kPacketLinks, 32, 32, kCircuitPorts, 3 * kPacketLinks));
-  constexpr std::int64_t kOfStorage = 4 * (3 + 8);
+              ElementsAre(64 + kCircuitPorts + kPacketLinks, 32, 32, kCircuitPorts, 3 * kPacketLinks));
+  constexpr std::int64_t kOfStorage = 4L * (3 + 8);
   EXPECT_EQ(cost.price, (cost.ports[PortKind::kTor] * 10) + (kOfStorage * 20) + (kCircuitPorts * 100));
   EXPECT_EQ(cost.watts, kOfStorage * 2.5);
-  EXPECT_EQ(cost_of(fabric, fabric.classes.all()[0]).price, (kOfStorage * 30) + (4 * 4 * 10));
+  EXPECT_EQ(cost_of(fabric, fabric.classes.all()[0]).price, (kOfStorage * 30) + 160);
   EXPECT_THAT(cost_of(mixed()).warnings,
               testing::Contains("cost.tor_port_price is not given, so 112 ports count as free"));
   EXPECT_EQ(cost_of(mixed("demand_aware.ports = 16\n")).ports[PortKind::kDemandAware], 4 * 16);
