@@ -3,7 +3,8 @@
 //
 // Fields go in declaration order, little-endian, unpadded. Containers have a 32-bit count, and variants a
 // 32-bit index. Decoding checks every count, bool, enum and id, so a decoded value is safe to index with.
-// This header is slow to compile: include it in few source files and in no other header.
+// What passes between processes, or goes into the log, begins with its cluster version: see
+// encode_versioned(). This header is slow to compile: include it in few source files and in no other header.
 #pragma once
 
 #include <bit>
@@ -21,6 +22,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/check.h"
+#include "base/cluster_version.h"
 #include "base/enum_names.h"
 #include "base/id_limits.h"
 #include "base/result.h"
@@ -30,9 +33,13 @@ namespace heliostat {
 
 static_assert(std::endian::native == std::endian::little);
 
+// For bytes that name no version. They can have no Since field.
+inline constexpr ClusterVersion kUnversioned = 0;
+
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:
-  explicit Encoder(std::string& out) : OutputArchive(this), out_(out), used_(out.size()) {}
+  explicit Encoder(std::string& out, ClusterVersion version = kUnversioned)
+      : OutputArchive(this), out_(out), used_(out.size()), version_(version) {}
   ~Encoder() override { out_.resize(used_); }
 
   void reserve(std::size_t size) {
@@ -49,6 +56,7 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
     if (size > 0) std::memcpy(out_.data() + used_, data, size);
     used_ += size;
   }
+  [[nodiscard]] ClusterVersion version() const { return version_; }
 
  private:
   [[gnu::noinline]] void grow(std::size_t size) {
@@ -59,11 +67,13 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   std::string& out_;
   std::size_t used_;
   std::size_t spare_ = 128;
+  ClusterVersion version_;
 };
 
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
  public:
-  Decoder(std::string_view in, const IdLimits& limits) : InputArchive(this), in_(in), limits_(limits) {}
+  Decoder(std::string_view in, const IdLimits& limits, ClusterVersion version = kUnversioned)
+      : InputArchive(this), in_(in), limits_(limits), version_(version) {}
 
   static void require(bool holds, const char* otherwise) {
     if (!holds) [[unlikely]]
@@ -85,6 +95,7 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   }
   [[nodiscard]] std::size_t left() const { return in_.size(); }
   [[nodiscard]] const IdLimits& limits() const { return limits_; }
+  [[nodiscard]] ClusterVersion version() const { return version_; }
 
  private:
   [[nodiscard]] const char* peek_in_place(std::size_t size) const {
@@ -95,6 +106,7 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
 
   std::string_view in_;
   IdLimits limits_;
+  ClusterVersion version_;
 };
 
 template <class T>
@@ -188,6 +200,12 @@ template <CodecArchive Archive, class Tag, class Rep>
 void serialize(Archive& archive, Id<Tag, Rep>& id) {
   archive(id.value);
   if constexpr (std::is_same_v<Archive, Decoder>) check_decoded(id, archive.limits());
+}
+
+template <CodecArchive Archive, ClusterVersion kVersion, class T>
+void serialize(Archive& archive, Since<kVersion, T>& field) {
+  HELIO_CHECK(archive.version() != kUnversioned);
+  if (archive.version() >= kVersion) archive(*field);
 }
 
 template <class T>
@@ -317,16 +335,52 @@ std::string encode(const T& value) {
 }
 
 template <class T>
-Result<T> decode(std::string_view bytes, const IdLimits& limits = {}) {
+Result<T> decode(std::string_view bytes, const IdLimits& limits = {}, ClusterVersion version = kUnversioned) {
   try {
     T value{};
-    Decoder decoder(bytes, limits);
+    Decoder decoder(bytes, limits, version);
     decoder(value);
     Decoder::require(decoder.left() == 0, "bytes follow its end");
     return value;
   } catch (const cereal::Exception& error) {
     return bad_input("malformed data: {}", error.what());
   }
+}
+
+// Only heliostat-next has such a version. There this field stands for all that a release may add: it moves
+// every later byte, so whatever is read or written under the wrong version fails.
+using NextVersionField = Since<kSourceVersion + 1, std::uint8_t>;
+
+// Appends the version, and the value as that version has it.
+template <class T>
+void encode_versioned_to(std::string& out, const T& value, ClusterVersion version) {
+  Encoder encoder(out, version);
+  encoder(version, NextVersionField(), value);
+}
+
+template <class T>
+std::string encode_versioned(const T& value, ClusterVersion version) {
+  std::string out;
+  encode_versioned_to(out, value, version);
+  return out;
+}
+
+// Bytes of earlier releases begin with a smaller number.
+inline ClusterVersion version_of(std::string_view bytes) {
+  return bytes.empty() ? kUnversioned : static_cast<ClusterVersion>(bytes.front());
+}
+
+inline std::string_view without_version(std::string_view bytes) {
+  const std::size_t size = version_of(bytes) > kSourceVersion ? 1 + sizeof(NextVersionField) : 1;
+  return bytes.substr(std::min(size, bytes.size()));
+}
+
+template <class T>
+Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits = {}) {
+  const ClusterVersion version = version_of(bytes);
+  if (version < kFirstClusterVersion || version > newest_version())
+    return bad_input("it has cluster version {}, which this release does not read", version);
+  return decode<T>(without_version(bytes), limits, version);
 }
 
 }  // namespace heliostat

@@ -8,6 +8,7 @@
 #include "deploy/supervisor.h"
 #include "runtime/http/ready_service.h"
 #include "runtime/http/server.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -44,6 +45,7 @@ class ClusterServe : public Command {
              {"--host", &host_,
               "This machine's name in the cluster file; by default HELIOSTAT_HOST, the one whose share this "
               "is, or its host name"},
+             {"--all-hosts", &all_hosts_, "Run the processes of every machine here, as `up` does"},
              {"--data", &data_, "The folder for controllers' logs and nodes.json; by default the cluster's"},
              {"--ready-port",
               &ready_port_,
@@ -56,7 +58,19 @@ class ClusterServe : public Command {
   }
 
   Result<> run() override {
+    block_reload_signal();
+    if (all_hosts_ && ready_port_)
+      return bad_input("--ready-port speaks for one machine, so it excludes --all-hosts");
     const Cluster cluster = HELIO_TRY(cluster_.load());
+    SupervisorOptions options{
+        .state_folder = data_.empty() ? default_state_folder(cluster) : std::filesystem::absolute(data_),
+        .revive = !no_restart_,
+        .arguments = HELIO_TRY(own_arguments())};
+    if (all_hosts_) {
+      HELIO_TRY(require_keys(cluster, cluster.working_nodes()));
+      options.log = options.state_folder / kNodesLogName;
+      return supervise(cluster, options);
+    }
     const std::string host = HELIO_TRY(
         cluster.machine_named(host_.empty() ? machine_of_share(cluster).value_or(own_host_name()) : host_));
     HELIO_TRY(require_keys(cluster, cluster.working_nodes(host)));
@@ -69,10 +83,8 @@ class ClusterServe : public Command {
       server = HELIO_TRY(HttpServer::start(address, std::nullopt,
                                            std::make_unique<ReadyService>([&] { return watch->ready(); })));
     }
-    return supervise(cluster, {.state_folder = data_.empty() ? default_state_folder(cluster)
-                                                             : std::filesystem::absolute(data_),
-                               .host = host,
-                               .revive = !no_restart_});
+    options.host = host;
+    return supervise(cluster, options);
   }
 
  private:
@@ -80,6 +92,7 @@ class ClusterServe : public Command {
   std::string host_ = host_from_environment();
   std::string data_;
   std::optional<std::int64_t> ready_port_;
+  bool all_hosts_ = false;
   bool no_restart_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <map>
 
+#include "base/cluster_version.h"
 #include "base/files.h"
 #include "cli/command.h"
 #include "runtime/system/first_process.h"
@@ -84,7 +85,7 @@ CLI::App* add_command(CLI::App& root, const Usage& usage) {
 
 Result<> dispatch(int argc, char** argv) {
   CLI::App root("Rewires optical circuit switches to follow traffic, live or in rehearsal.", "heliostat");
-  root.set_version_flag("--version", "heliostat " HELIOSTAT_VERSION);
+  root.set_version_flag("--version", fmt::format("heliostat {}", release_name()));
   root.require_subcommand(0, 1);
   std::map<std::string, Command*> by_words;
   for (const auto& command : all_commands()) by_words[command->usage().words] = command.get();

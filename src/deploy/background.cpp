@@ -26,8 +26,6 @@ namespace {
 constexpr Duration kPatience = 120s;
 constexpr Duration kAskEvery = 2s;
 
-constexpr std::string_view kNodesLogName = "nodes.log";
-
 // Keeps none of the caller's files open: a script may be waiting for one of them to close.
 Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
   if (setsid() < 0 || chdir("/") != 0 || dup2(log, STDOUT_FILENO) < 0 || dup2(log, STDERR_FILENO) < 0 ||
@@ -38,7 +36,13 @@ Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
   // Held throughout, so that no outgoing connection is given the port of a node that is restarting.
   const std::vector<ReservedPort> ports = HELIO_TRY(reserve_again(cluster));
   const std::filesystem::path state = default_state_folder(cluster);
-  return supervise(cluster, {.state_folder = state, .revive = revive, .log = state / kNodesLogName});
+  SupervisorOptions options{.state_folder = state,
+                            .revive = revive,
+                            .log = state / kNodesLogName,
+                            .arguments = {"cluster", "serve", "--all-hosts", "--cluster", cluster.folder}};
+  if (!revive) options.arguments.emplace_back("--no-restart");
+  for (const ReservedPort& port : ports) options.held_ports.push_back(port.holder.get());
+  return supervise(cluster, options);
 }
 
 // Follows the nodes' log from its present end, for the errors with which they exit.

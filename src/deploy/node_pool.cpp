@@ -24,6 +24,21 @@ Result<> NodePool::start(NodeId id) {
   return {};
 }
 
+std::vector<NodeId> NodePool::adopt() {
+  const auto nodes =
+      nlohmann::json::parse(read_whole_file(state_folder_ / "nodes.json").value_or(""), nullptr, false);
+  std::vector<NodeId> adopted;
+  if (!nodes.is_array()) return adopted;
+  for (const nlohmann::json& node : nodes) {
+    std::optional<ChildProcess> child = ChildProcess::adopt(node.is_object() ? node.value("pid", 0) : 0);
+    const Result<Role> role = parse_enum<Role>(child ? node.value("role", "") : "");
+    if (!child || !role) continue;
+    adopted.push_back({*role, node.value("id", 0U)});
+    running_[adopted.back()] = *std::move(child);
+  }
+  return adopted;
+}
+
 void NodePool::kill(NodeId id, int number) {
   signal(id, number);
   dying_.insert(running_.extract(id));

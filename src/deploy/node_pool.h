@@ -30,6 +30,9 @@ class NodePool {
 
   // The node must not be running.
   Result<> start(NodeId id);
+  // Takes over the nodes in the state folder's nodes.json that are children of this process, and returns
+  // them.
+  std::vector<NodeId> adopt();
   // Returns at once. The node does not show up in reap().
   void kill(NodeId id, int number = SIGKILL);
   // Kills it if need be, and waits until its ports and its disk are free.

@@ -14,6 +14,7 @@
 #include "deploy/node_pool.h"
 #include "deploy/spare_watch.h"
 #include "drivers/gnmi/devices_file.h"
+#include "runtime/installed_program.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/event_loop.h"
 #include "runtime/system/log.h"
@@ -59,9 +60,11 @@ class Supervisor {
     for (const int signal : {SIGINT, SIGTERM}) loop_.on_signal(signal, [this] { stopping_ = true; });
     loop_.on_signal(SIGCHLD, [this] { bury(); });
     loop_.on_signal(SIGHUP, [this] { reload(); });
-    follow_cluster_file();
+    take_over();
     while (!stopping_ && !is_removed(lock_)) {
-      loop_.wait(std::min(start_due(), clock_now() + kLookAgain));
+      const Time next_start = start_due();
+      if (std::exchange(started_one_, false) || slots_.empty()) follow_installed_release();
+      loop_.wait(std::min(next_start, clock_now() + kLookAgain));
       if (const Result<> limited = options_.log ? limit_log(*options_.log) : Result<>(); !limited)
         say(limited.error().message);
     }
@@ -82,6 +85,36 @@ class Supervisor {
     Time started_at;
     Duration pause{};
   };
+
+  // Nodes run already if this process was a supervisor of another release until now.
+  void take_over() {
+    const std::vector<NodeId> adopted = pool_.adopt();
+    for (const NodeId id : adopted) slots_[id] = {.start_at = kNever, .started_at = clock_now()};
+    follow_cluster_file();
+    if (!adopted.empty() && !options_.revive) {
+      for (Slot& slot : slots_ | std::views::values) slot.start_at = kNever;
+    }
+    bury();
+  }
+
+  // Waiting for a node's start keeps this to one machine at a time, so a release that cannot supervise stops
+  // a rolling restart, and not the whole cluster.
+  void follow_installed_release() {
+    constexpr Duration kBetweenQuestions = 5s;
+    if (!program_was_replaced() || (slots_.empty() && clock_now() < release_asked_at_ + kBetweenQuestions))
+      return;
+    release_asked_at_ = clock_now();
+    const Result<Release> installed = installed_release();
+    if (!installed || installed->name == release_name() || !load_cluster(cluster_.folder)) return;
+    // The other release knows the nodes only by this file.
+    if (!pool_.publish(options_.state_folder)) return;
+    say(fmt::format("going on as Heliostat {}", installed->name));
+    flush_log();
+    std::vector<int> kept = options_.held_ports;
+    kept.push_back(lock_.get());
+    if (const Result<> became = become_program(options_.arguments, kept); !became)
+      say(became.error().message);
+  }
 
   void follow_cluster_file() {
     watches_.clear();
@@ -235,7 +268,7 @@ class Supervisor {
   void start(NodeId id, Slot& slot) {
     slot.started_at = clock_now();
     slot.start_at = kNever;
-    changed_ = true;
+    changed_ = started_one_ = true;
     if (const Result<> started = pool_.start(id); !started) {
       say(started.error().message);
       back_off(slot);
@@ -248,7 +281,9 @@ class Supervisor {
   EventLoop loop_;
   NodePool pool_;
   std::map<NodeId, Slot> slots_;
-  bool changed_ = false;  // Since nodes.json was written.
+  bool changed_ = false;      // Since nodes.json was written.
+  bool started_one_ = false;  // In this turn.
+  Time release_asked_at_;
   bool stopping_ = false;
   std::stop_source end_looks_;
   std::map<NodeId, std::future<Result<>>> looks_;

@@ -9,11 +9,15 @@
 
 namespace heliostat {
 
+inline constexpr std::string_view kNodesLogName = "nodes.log";
+
 struct SupervisorOptions {
   std::filesystem::path state_folder;        // For the controllers' disks, nodes.json and the lock.
   std::optional<std::string> host;           // Empty means every host's share.
   bool revive = true;                        // Whether a node that dies is started again.
   std::optional<std::filesystem::path> log;  // The file that standard error appends to, to be kept small.
+  std::vector<std::string> arguments;        // With which another release supervises in the same way.
+  std::vector<int> held_ports;               // Descriptors that it inherits.
 };
 
 // The cluster's folder, without links. One of those may later be pointed at a new share, and the data stays.
@@ -24,6 +28,9 @@ inline std::filesystem::path default_state_folder(const Cluster& cluster) {
 // Runs until SIGINT or SIGTERM, and then stops the nodes. On SIGHUP it reads the cluster file again, and
 // starts, stops or restarts the nodes whose `spare`, `host` or `port` has changed, or that are new.
 // It starts a spare when the replicas need it.
+//
+// A supervisor talks to the replicas too, so it must follow an upgrade. Once it has started a node from
+// another release, or at once if it runs none, the process becomes that release. Its nodes run on meanwhile.
 Result<> supervise(const Cluster& cluster, const SupervisorOptions& options);
 
 // The spares that a supervisor has started from this folder, and not dismissed since.

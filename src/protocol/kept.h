@@ -10,9 +10,10 @@
 namespace heliostat {
 
 // A part's name is also that of its file in the node's data folder.
-enum class KeptPart : std::uint8_t { kKeyring, kGeneration, kDrains, kOutsideAgent, kTokenFiles };
+enum class KeptPart : std::uint8_t { kKeyring, kGeneration, kDrains, kOutsideAgent, kTokenFiles, kVersion };
 constexpr auto enum_names(KeptPart) {
-  return std::to_array<std::string_view>({"keyring", "generation", "drains", "outside-agent", "token-files"});
+  return std::to_array<std::string_view>(
+      {"keyring", "generation", "drains", "outside-agent", "token-files", "cluster-version"});
 }
 
 // A part as a node finds it at boot.

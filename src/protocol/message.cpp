@@ -30,10 +30,12 @@ bool is_bulk_kind(std::size_t kind) {
 
 }  // namespace
 
-void encode_message(const Message& message, std::string& out) { encode_to(out, message); }
+void encode_message(const Message& message, std::string& out, ClusterVersion version) {
+  encode_versioned_to(out, message, version);
+}
 
 Result<Message> decode_message(std::string_view bytes, const IdLimits& limits) {
-  return decode<Message>(bytes, limits);
+  return decode_versioned<Message>(bytes, limits);
 }
 
 bool may_send(Role role, const Message& message) {
@@ -60,8 +62,9 @@ bool may_send(Role role, const Message& message) {
 
 bool is_bulk(const Message& message) { return is_bulk_kind(message.index()); }
 
-// An encoding starts with the number of its alternative, lowest byte first.
+// After its version, an encoding starts with the number of its alternative, lowest byte first.
 bool is_bulk_encoded(std::string_view bytes) {
+  bytes = without_version(bytes);
   return !bytes.empty() && is_bulk_kind(static_cast<unsigned char>(bytes.front()));
 }
 

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <variant>
 
+#include "base/cluster_version.h"
 #include "base/id_limits.h"
 #include "base/result.h"
 #include "protocol/demand_view.h"
@@ -53,11 +54,11 @@ class Message : public MessageBody {
   ~Message();
 };
 
-inline constexpr std::uint32_t kWireVersion = 11;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;
 
-// Appends to `out`.
-void encode_message(const Message& message, std::string& out);
+// Appends to `out`. The bytes name their version, since a gateway passes them on unread, and a stream may
+// repeat them after the cluster has been finalized.
+void encode_message(const Message& message, std::string& out, ClusterVersion version = oldest_version());
 Result<Message> decode_message(std::string_view bytes, const IdLimits& limits);
 
 // Whether a node of this role may send such a message. A runtime refuses and counts the rest.

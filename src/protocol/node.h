@@ -31,6 +31,7 @@ struct Outbox {
   std::vector<std::string> notes;        // Rare events that an operator would want in the log.
   std::optional<std::string> memo;       // Replaces Boot::memo, before any of the messages leaves.
   std::optional<LoggedKeyring> keyring;  // From a replica, for its process to accept and spread.
+  ClusterVersion cluster_version = 0;    // Likewise: the version that its log has reached.
   // Each replaces its part of Boot::kept. The messages do not wait for that: see Node::kept().
   KeptChanges keep;
 

@@ -20,6 +20,7 @@
 #include "protocol/membership.h"
 #include "protocol/notices.h"
 #include "protocol/rejection.h"
+#include "protocol/release.h"
 #include "protocol/switch_control.h"
 
 namespace heliostat {
@@ -159,11 +160,17 @@ struct ShowSituation {};
 
 struct ShowReservations {};
 
+// Raises the cluster's version for good. Its sender has checked that every process can read that one.
+struct Finalize {
+  ClusterVersion version = 0;
+};
+
 struct OperatorRequest {
   RequestId id;
   std::variant<ShowStatus, ShowWiring, Explain, ApplySchedule, SetPins, SetPaused, ChangeMembers, ForceResume,
                ClearHalt, NoticeRequest, SchedulePart, ShowAccess, ChangeCredential, RollBack, TakeBackup,
-               Restore, SetDrained, ApplyFabric, SpareSwitch, ShowSituation, Reserve, ShowReservations>
+               Restore, SetDrained, ApplyFabric, SpareSwitch, ShowSituation, Reserve, ShowReservations,
+               Finalize>
       body;
   // The receiver's transport sets it, unless a replica asks for one of its HTTP clients.
   std::optional<Requester> by;
@@ -290,6 +297,8 @@ struct ControllerStatus {
   // Those after ShowStatus::orders_after, oldest first, for an observer who must miss no brief drain or
   // setting.
   std::vector<EarlierOrders> earlier_orders;
+  ClusterVersion log_version = 0;
+  std::optional<Release> release;  // As in Record.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -16,6 +16,7 @@
 #include "protocol/link.h"
 #include "protocol/membership.h"
 #include "protocol/pair_notes.h"
+#include "protocol/release.h"
 #include "protocol/retarget_histogram.h"
 #include "protocol/switch_control.h"
 
@@ -223,6 +224,7 @@ struct Record {
   ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
   std::vector<Credential> ignored_token_files;  // Its runtime sets this: see TokenFileWatch.
   std::optional<JointSettings> joint;           // And this.
+  std::optional<Release> release;               // And this, for a client.
   std::optional<PairNotes> pairs;               // From a live host or switch that emulates traffic.
 };
 

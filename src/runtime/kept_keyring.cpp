@@ -7,7 +7,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::string_view kHeldMark = "held 3\n";
-constexpr std::string_view kHeldMarkBeforeResumes = "held 2\n";  // Of 0.6.0 and 0.7.0.
+constexpr std::string_view kHeldMarkBeforeResumes = "held 2\n";  // Of 0.6.0 to 0.8.0.
 
 // What 0.5.0 kept.
 struct FirstKeptKeyring {
@@ -17,11 +17,12 @@ struct FirstKeptKeyring {
 };
 
 Result<HeldKeyring> decode_held(std::string_view bytes) {
-  if (bytes.starts_with(kHeldMark)) return decode<HeldKeyring>(bytes.substr(kHeldMark.size()));
+  if (bytes.starts_with(kHeldMark)) return decode_versioned<HeldKeyring>(bytes.substr(kHeldMark.size()));
+  constexpr ClusterVersion kEarlier = kFirstClusterVersion - 1;
   if (bytes.starts_with(kHeldMarkBeforeResumes))
-    return decode<HeldKeyring>(std::string(bytes.substr(kHeldMarkBeforeResumes.size())) +
-                               encode(AcceptedResume()));
-  FirstKeptKeyring old = HELIO_TRY(decode<FirstKeptKeyring>(bytes));
+    return decode<HeldKeyring>(
+        std::string(bytes.substr(kHeldMarkBeforeResumes.size())) + encode(AcceptedResume()), {}, kEarlier);
+  FirstKeptKeyring old = HELIO_TRY(decode<FirstKeptKeyring>(bytes, {}, kEarlier));
   return HeldKeyring{.generation = generation_of(old.term),
                      .keyring = {std::move(old.credentials), old.term, old.changes}};
 }
@@ -53,10 +54,10 @@ void KeptKeyring::also_refuse(Source source, std::vector<Revocation> revocations
   put_in_force();
 }
 
-std::string KeptKeyring::record() const {
+std::string KeptKeyring::record(ClusterVersion version) const {
   HeldKeyring kept = held_;
   kept.led = false;  // That leader may be long gone when this is read.
-  return std::string(kHeldMark) + encode(kept);
+  return std::string(kHeldMark) + encode_versioned(kept, version);
 }
 
 std::shared_ptr<const Keyring> KeptKeyring::current() const {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/cluster_version.h"
 #include "protocol/held_keyring.h"
 #include "protocol/kept.h"
 
@@ -29,7 +30,7 @@ class KeptKeyring {
   [[nodiscard]] const HeldKeyring& held() const { return held_; }
   [[nodiscard]] bool damaged() const { return damaged_; }
   // For the next open().
-  [[nodiscard]] std::string record() const;
+  [[nodiscard]] std::string record(ClusterVersion version = oldest_version()) const;
 
   [[nodiscard]] std::shared_ptr<const Keyring> current() const;
   // For a replica: whether a leader stands behind current(). Any thread may ask.

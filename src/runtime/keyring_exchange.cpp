@@ -8,30 +8,20 @@
 #include "runtime/system/log.h"
 
 namespace heliostat {
-namespace {
-
-// It replaces and mends no keyring, so it can go to any neighbour, whatever the sender holds.
-std::string only_resume_of(const HeldKeyring& held) {
-  HeldKeyring word;
-  word.last_resume = held.last_resume;
-  return encode(word);
-}
-
-}  // namespace
 
 KeyringExchange::KeyringExchange(const Cluster& cluster, NodeId self, Transport& transport)
     : fabric_(cluster.site->fabric),
       credentials_(cluster.credentials()),
       self_(self),
       transport_(transport),
-      encoded_(encode(keyring_.held())) {
+      encoded_(bytes_of(keyring_.held())) {
   transport_.handlers.connected = std::bind_front(&KeyringExchange::greet, this);
   transport_.handlers.keyring = std::bind_front(&KeyringExchange::receive, this);
 }
 
 void KeyringExchange::open(const KeptRecord& record) {
   keyring_.open(record);
-  encoded_ = encode(keyring_.held());
+  encoded_ = bytes_of(keyring_.held());
   recorded_ = record.bytes;
   stored(record.bytes);
   to_send_ = !keyring_.held().blank();
@@ -63,7 +53,7 @@ void KeyringExchange::enforce() {
 // A damaged record stays until it can be mended, so that another restart does not take a part for the whole.
 std::optional<std::string> KeyringExchange::take_record() {
   if (keyring_.damaged() || !std::exchange(to_record_, false)) return std::nullopt;
-  if (std::exchange(recorded_, keyring_.record()) == recorded_) return std::nullopt;
+  if (std::exchange(recorded_, keyring_.record(transport_.version())) == recorded_) return std::nullopt;
   return recorded_;
 }
 
@@ -95,6 +85,17 @@ bool KeyringExchange::tells(NodeId from, NodeId to) const {
   return grants(from, to) || grants(to, from) || to.role == Role::kController || to.role == Role::kCollector;
 }
 
+std::string KeyringExchange::bytes_of(const HeldKeyring& held) const {
+  return encode_versioned(held, transport_.version());
+}
+
+// It replaces and mends no keyring, so it can go to any neighbour, whatever the sender holds.
+std::string KeyringExchange::only_resume_of(const HeldKeyring& held) const {
+  HeldKeyring word;
+  word.last_resume = held.last_resume;
+  return bytes_of(word);
+}
+
 // No bytes ask the peer for its keyring.
 void KeyringExchange::greet(NodeId peer, bool may_have_missed) {
   report_stored(peer);
@@ -113,7 +114,7 @@ void KeyringExchange::receive(NodeId from, std::string_view bytes) {
     return;
   }
   if (bytes == encoded_ && !keyring_.damaged()) return;
-  Result<HeldKeyring> news = decode<HeldKeyring>(bytes);
+  Result<HeldKeyring> news = decode_versioned<HeldKeyring>(bytes);
   if (!news || !tells(from, self_)) return;
   if (!grants(from, self_)) drop_unproven(*news);
   // Only its own log moves a replica on to another.
@@ -128,7 +129,7 @@ void KeyringExchange::take(const HeldKeyring& news, HeldKeyring::Trust trust) {
   const bool resumed = news.last_resume > before.last_resume;
   if (!keyring_.take(news, trust)) return;
   if (self_.role == Role::kController) sign_revocations();
-  encoded_ = encode(keyring_.held());
+  encoded_ = bytes_of(keyring_.held());
   const HeldKeyring& held = keyring_.held();
   before.last_resume = held.last_resume;
   // A blank keyring must replace no neighbour's, nor must one that has only heard of a resume.

@@ -31,12 +31,15 @@ class KeyringExchange {
   void stored(std::string_view record);
 
   [[nodiscard]] const KeptKeyring& keyring() const { return keyring_; }
+  // Whether `to` takes the word of `from` on what the log holds.
+  [[nodiscard]] bool grants(NodeId from, NodeId to) const;
   // Called from the transport, when spread() has work.
   std::function<void()> on_news;
 
  private:
-  [[nodiscard]] bool grants(NodeId from, NodeId to) const;
   [[nodiscard]] bool tells(NodeId from, NodeId to) const;
+  [[nodiscard]] std::string bytes_of(const HeldKeyring& held) const;
+  [[nodiscard]] std::string only_resume_of(const HeldKeyring& held) const;
   void greet(NodeId peer, bool may_have_missed);
   void report_stored(NodeId peer);
   void receive(NodeId from, std::string_view bytes);

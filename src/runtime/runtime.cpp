@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "fabric/fabric_file.h"
+#include "runtime/installed_program.h"
 #include "runtime/net/tls.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
@@ -28,8 +29,9 @@ std::vector<std::size_t> sizes_in(const Fabric& fabric) {
 
 // As RecordRequest::next_start asks.
 Result<JointSettings> next_start_with(const std::filesystem::path& folder, NodeId self,
-                                      const std::vector<std::size_t>& present_sizes,
+                                      const std::vector<std::size_t>& present_sizes, ClusterVersion version,
                                       const Runtime::FileCheck& check) {
+  HELIO_TRY(check_installed_program(version));
   const Result<Cluster> cluster = load_cluster(folder);
   const Fabric fabric =
       cluster ? cluster->site->fabric : HELIO_TRY(load_fabric(folder / Cluster::kFabricFileName));
@@ -74,6 +76,10 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed, connections));
   runtime.keyrings_.emplace(cluster, self, *runtime.transport_);
   runtime.keyrings_->on_news = [&runtime] { runtime.tick_at_ = kAtOnce; };
+  runtime.transport_->handlers.later_version = [&runtime](NodeId from, ClusterVersion version) {
+    if (runtime.self_.role != Role::kClient && runtime.keyrings_->grants(from, runtime.self_))
+      runtime.post([&runtime, version] { runtime.raise_version(version); });
+  };
   runtime.outbox_.on_flush = [&runtime] {
     runtime.send_control();
     runtime.transport_->write_urgent(clock_now());
@@ -108,8 +114,8 @@ void Runtime::deliver(NodeId from, Message message) {
 // A large fabric takes long to load, so another thread does that, once for all who ask meanwhile.
 void Runtime::tell_of_next_start(NodeId client) {
   if (!asking_of_next_start_.insert(client).second || asking_of_next_start_.size() > 1) return;
-  reading_fabric_ = std::async(std::launch::async, [this] {
-    const Result<JointSettings> next = next_start_with(folder_, self_, sizes_, check_files_);
+  reading_fabric_ = std::async(std::launch::async, [this, version = transport_->version()] {
+    const Result<JointSettings> next = next_start_with(folder_, self_, sizes_, version, check_files_);
     post([this, answer = next ? Record{.joint = *next} : Record{.faults = {next.error().message}}] {
       for (const NodeId each : std::exchange(asking_of_next_start_, {})) transport_->send(each, answer);
     });
@@ -136,12 +142,33 @@ KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId c
   });
   logs_.emplace(folder, cluster);
   KeptRecords records = store_->read(may_have_run_0_5_);
+  open_version(records[KeptPart::kVersion]);
   keyrings_->open(records[KeptPart::kKeyring]);
   token_files_.emplace(credentials_, records[KeptPart::kTokenFiles].bytes);
   return records;
 }
 
+// A process that has lost this record learns the version again from its first connection.
+void Runtime::open_version(const KeptRecord& record) {
+  const auto version = static_cast<ClusterVersion>(record.bytes.empty() ? 0 : record.bytes.front());
+  if (const Result<> fits = check_release_reads(own_release(), std::max(version, oldest_version())); !fits) {
+    version_error_ = fits.error();
+  } else {
+    transport_->raise_version(version);
+  }
+}
+
+void Runtime::raise_version(ClusterVersion version) {
+  if (version <= transport_->version()) return;
+  transport_->raise_version(version);
+  if (keyring_keeper_ != this)
+    return keyring_keeper_->post([first = keyring_keeper_, version] { first->raise_version(version); });
+  outbox_.keep[KeptPart::kVersion] = std::string(1, static_cast<char>(version));
+  log_line(self_.name(), fmt::format("the cluster's version is now {}", version));
+}
+
 Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
+  if (version_error_) return std::unexpected(*version_error_);
   node_ = &node;
   tick_at_ = kAtOnce;
   loop_.start_turn();
@@ -206,6 +233,7 @@ void Runtime::stay_awake_for(const Message& message) {
 Result<> Runtime::tick(Time now) {
   spread_keyring();
   tick_at_ = node_->tick(now, outbox_);
+  raise_version(outbox_.cluster_version);
   if (outbox_.keyring) keyrings_->take_own(*std::exchange(outbox_.keyring, std::nullopt));
   spread_keyring();  // Before the answers, so that a new token works wherever its holder turns next.
   asked_for_ = std::max(tick_at_, now);
@@ -253,6 +281,7 @@ void Runtime::send(Envelope& envelope) {
   const auto complete = [&](auto& answer) {
     answer.on_its_machine = controllers_here_;
     answer.joint = joint_;
+    if (envelope.peer.role == Role::kClient) answer.release = own_release(transport_->version());
     if (token_files_ && envelope.peer.role == Role::kClient)
       answer.ignored_token_files = token_files_->ignored(clock_now());
   };

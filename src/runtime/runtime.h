@@ -47,8 +47,8 @@ class Runtime {
   // Gives the node a place for Outbox::keep, and returns what it holds.
   KeptRecords open_store(const std::filesystem::path& folder, ClusterId cluster);
 
-  // For a process's second runtime: the first also takes the keyrings that this one hears, and alone keeps
-  // them.
+  // For a process's second runtime: the first also takes the keyrings and versions that this one hears, and
+  // alone keeps them.
   void pass_keyrings_to(Runtime& first) { keyring_keeper_ = &first; }
 
   // Keeps the node's memo there.
@@ -106,6 +106,8 @@ class Runtime {
   void note_hold_up(Time now);
   Result<> tick(Time now);
   void send_control();
+  void open_version(const KeptRecord& record);
+  void raise_version(ClusterVersion version);
   void spread_keyring();
   void review_token_files();
   void tell_of_next_start(NodeId client);
@@ -132,6 +134,7 @@ class Runtime {
   Runtime* keyring_keeper_ = this;
   std::optional<MemoFile> memo_;
   std::optional<Error> memo_error_;
+  std::optional<Error> version_error_;  // This program is too old for its data folder.
   LongestTurn turns_;
   Node* node_ = nullptr;
   Outbox outbox_;

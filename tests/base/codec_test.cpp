@@ -39,6 +39,38 @@ Outer sample() {
 
 TEST(Codec, RoundTrips) { EXPECT_EQ(decode<Outer>(encode(sample())).value(), sample()); }
 
+struct Grown {
+  std::uint8_t first = 0;
+  Since<kFirstClusterVersion + 1, std::uint16_t> added;
+  std::uint8_t last = 0;
+  bool operator==(const Grown&) const = default;
+};
+
+TEST(Codec, AFieldTakesBytesOnlySinceItsVersion) {
+  const auto bytes_in = [](ClusterVersion version) {
+    std::string bytes;
+    Encoder(bytes, version)(std::vector<Grown>{{1, 0x0302, 4}});
+    return bytes;
+  };
+  constexpr ClusterVersion kOld = kFirstClusterVersion;
+  EXPECT_EQ(bytes_in(kOld), std::string("\1\0\0\0\1\4", 6));
+  EXPECT_EQ(bytes_in(kOld + 1), std::string("\1\0\0\0\1\2\3\4", 8));
+  EXPECT_EQ(decode<std::vector<Grown>>(bytes_in(kOld), {}, kOld).value().at(0), (Grown{1, 0, 4}));
+  EXPECT_EQ(decode<std::vector<Grown>>(bytes_in(kOld + 1), {}, kOld + 1).value().at(0),
+            (Grown{1, 0x0302, 4}));
+}
+
+TEST(Codec, SuchAFieldCannotGoWhereNoVersionIsNamed) { EXPECT_DEATH(encode(Grown()), "kUnversioned"); }
+
+TEST(Codec, RefusesAVersionThatThisReleaseLacks) {
+  EXPECT_EQ(decode_versioned<Outer>(encode_versioned(sample(), newest_version())).value(), sample());
+  for (const int version : {kFirstClusterVersion - 1, newest_version() + 1}) {
+    EXPECT_THAT(decode_versioned<Outer>(encode_versioned(sample(), version)).error().message,
+                HasSubstr(fmt::format("cluster version {}", version)));
+  }
+  EXPECT_FALSE(decode_versioned<Outer>(""));
+}
+
 TEST(Codec, LaysFieldsOutInOrderWithoutPadding) {
   EXPECT_EQ(encode(std::vector<Inner>{{TorId(0x0102), Bytes(3)}}),
             std::string("\1\0\0\0\2\1\3\0\0\0\0\0\0\0", 14));

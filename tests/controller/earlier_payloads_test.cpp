@@ -120,8 +120,8 @@ TEST(Version2, ASnapshotOpensWholeAndIsWrittenAgainInAFormatThatItsReleaseRefuse
   ASSERT_TRUE(restore_snapshot(from_hex(kSnapshotOfVersion2), {}, state));
   expect_the_stored_state(state);
   const std::string again = encode_snapshot(state);
-  EXPECT_EQ(again[0], 4);
-  EXPECT_EQ(encode_entry(TargetReachedEntry{})[0], 4);
+  EXPECT_EQ(again[0], oldest_version());
+  EXPECT_EQ(encode_entry(TargetReachedEntry{})[0], oldest_version());
   ASSERT_TRUE(restore_snapshot(again, {}, state));
   expect_the_stored_state(state);
 }

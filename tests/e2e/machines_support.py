@@ -15,14 +15,14 @@ OBEY_MODES = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_overri
 
 
 class Machines:
-    def __init__(self, heliostat, binary, root, count=5, fabric=SMALL_FABRIC):
+    def __init__(self, heliostat, binary, root, count=5, fabric=SMALL_FABRIC, options=()):
         self.heliostat, self.binary, self.root = heliostat, binary, root
         self.folder = root / "heliostat-cluster"
         self.hosts = [f"127.{150 + os.getpid() // 256 % 50}.{os.getpid() % 256}.{n + 1}" for n in range(count)]
         self.running = {}
         (root / "hosts").write_text("\n".join(self.hosts))
         (root / "f.toml").write_text(fabric)
-        heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--first-port", 23800)
+        heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--first-port", 23800, *options)
         self.copy_shares()
 
     def share(self, host):
@@ -30,6 +30,9 @@ class Machines:
 
     def data(self, host):
         return self.root / host / "var"
+
+    def program(self, host):
+        return self.binary
 
     def output(self, host):
         return self.root / f"{host}.log"
@@ -47,7 +50,7 @@ class Machines:
 
     def start(self, *hosts, through=(), options=()):
         for host in hosts or self.hosts:
-            serve = [self.binary, "cluster", "serve", "--cluster", self.share(host), "--data", self.data(host)]
+            serve = [self.program(host), "cluster", "serve", "--cluster", self.share(host), "--data", self.data(host)]
             with self.output(host).open("a") as output:
                 self.running[host] = subprocess.Popen([*through, *OBEY_MODES, *serve, *options], stderr=output)
 

@@ -1,5 +1,6 @@
 set(parsers heliostat_trace heliostat_controller)
 heliostat_test(fuzz ${parsers})
+target_compile_definitions(fuzz_test PRIVATE HELIOSTAT_GOLDEN_FOLDER="${CMAKE_CURRENT_SOURCE_DIR}/golden")
 
 # The same targets under libFuzzer; libfuzzer/main.cpp says how to build and run it.
 if(HELIOSTAT_SANITIZE MATCHES fuzzer-no-link)

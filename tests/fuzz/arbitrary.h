@@ -40,6 +40,8 @@ void make_arbitrary(T& value, Random& random) {
     for (auto& item : value) make_arbitrary(item, random);
   } else if constexpr (std::is_aggregate_v<T>) {
     boost::pfr::for_each_field(value, [&](auto& field) { make_arbitrary(field, random); });
+  } else if constexpr (requires { *value; }) {
+    make_arbitrary(*value, random);  // A Since.
   } else {
     make_arbitrary(value.value, random);  // An Id or a Quantity.
   }

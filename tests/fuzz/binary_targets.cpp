@@ -180,7 +180,8 @@ std::vector<FuzzTarget> binary_targets() {
           target_of<std::array<NoticeStep, 3>>("notice_messages", notice_session_bytes, run_notice_session),
           target_of<Records>("raft_files", disk_bytes, run_disk),
           target_of<Records>("raft_records", encode<Records>, run_records),
-          target_of<Entry>("controller_entry", encode_entry, run_entry),
+          target_of<Entry>(
+              "controller_entry", [](const Entry& entry) { return encode_entry(entry); }, run_entry),
           target_of<std::array<Entry, 2>>("controller_snapshot", snapshot_bytes, run_snapshot)};
 }
 

@@ -130,6 +130,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       notices_, planners_, date_, revocations_);
+    if (takes_office) begin_at_newest_version();
     if (takes_office) leader_->core.take_office(now, out);
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) review_standing(now);
@@ -304,6 +305,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void pass_state_on(Outbox& out) {
     if (!misfit_.empty()) return raft_.retire();
+    out.cluster_version = state_.version();
     keyring_.publish(raft_, state_.facts().keyring, demand_.last_resume(), out);
     raft_.compact(*this);
   }
@@ -368,12 +370,22 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     const auto* staged = std::get_if<StageEntry>(&entry);
     if (staged != nullptr) log_step_of_date();
-    raft_.propose(encode_entry(entry));
+    append(entry);
     if (staged == nullptr) return;
     turn_.staged = true;
     // So many prepares take a while to make, and the appends need not wait for that.
     if (staged->stage.changes.size() >= kChangesOfBurst) publish(*turn_.out);
     leader_->switches.proposed(turn_.now, staged->stage, prepares_);
+  }
+
+  void append(const Entry& entry) { raft_.propose(encode_entry(entry, state_.version())); }
+
+  // A cluster that has never run has no release to go back to.
+  void begin_at_newest_version() {
+    const CommittedFacts& facts = state_.facts();
+    const bool is_new = facts.keyring.cluster == ClusterId() && facts.epoch == Epoch() &&
+                        generation_of(raft_.term()) == Generation();
+    if (is_new && state_.version() < newest_version()) append(VersionEntry{.version = newest_version()});
   }
 
   // A stage is timed by its leader's own clock, which no other process can turn into a date.
@@ -382,7 +394,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     const Duration ahead = date_(turn_.now) - turn_.now;
     if (std::chrono::abs(ahead - leader_->date_ahead) < kLeastStep) return;
     leader_->date_ahead = ahead;
-    raft_.propose(encode_entry(DateEntry{turn_.now, turn_.now + ahead}));
+    append(DateEntry{turn_.now, turn_.now + ahead});
   }
 
   [[nodiscard]] bool is_writing_notices() const override {
@@ -482,8 +494,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   void serve(Time now, NodeId client, OperatorRequest request, Outbox& out) {
     OperatorReply reply{.id = request.id, .leader = raft_.leader()};
     if (const auto* show = std::get_if<ShowStatus>(&request.body)) {
-      if (show->tries_disks && leads())
-        raft_.propose(encode_entry(DateEntry{now, now + leader_->date_ahead}));
+      if (show->tries_disks && leads()) append(DateEntry{now, now + leader_->date_ahead});
       reply.status = status(now);
       if (show->orders_after) reply.status->earlier_orders = recent_orders_.after(*show->orders_after);
       reply.remembered = show->about != RequestId() && state_.stands(show->about);
@@ -574,6 +585,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.settings = settings_;
     view.revoked = raft_.revoked();
     view.orders_count = facts.orders_count;
+    view.log_version = state_.version();
     view.replica_machines = upkeep_.present_machines();
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);

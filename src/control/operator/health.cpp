@@ -6,6 +6,7 @@
 #include <map>
 #include <ranges>
 
+#include "control/operator/release_view.h"
 #include "protocol/recent_ledger.h"
 
 namespace heliostat {
@@ -52,6 +53,12 @@ void judge_nodes(const Json& view, Findings& verdict) {
   if (const Json& other = view.at("other_version"); !other.is_null()) {
     verdict.troubles[Trouble::kOtherVersion].push_back(
         other_version_advice(other.at("nodes").size(), other.at("release").get<std::string>()));
+  }
+  for (const Json& release : view.at("releases")) {
+    if (release.at("newest_cluster_version") >= view.at("cluster_version")) continue;
+    verdict.troubles[Trouble::kOtherVersion].push_back(fmt::format(
+        "The cluster has been finalized, so Heliostat {} cannot join it. Install the later release for {}",
+        release.at("release").get<std::string>(), first_names(release.at("nodes"))));
   }
   for (const auto& [keys, nodes] : view.at("clashing_settings").items()) {
     verdict.troubles[Trouble::kSettings].push_back(
@@ -188,6 +195,7 @@ void note_drains(const Json& view, Sentences& notes) {
 
 void add_notes(const Json& view, Sentences& notes) {
   note_drains(view, notes);
+  if (std::string upgrade = upgrade_note(view); !upgrade.empty()) notes.push_back(std::move(upgrade));
   if (const Json& others = view.at("other_leaders"); !others.empty()) {
     notes.push_back(
         fmt::format("Another log, which is not shown here, is led by {}. If a forced resume gave it up, stop "

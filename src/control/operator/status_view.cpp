@@ -6,6 +6,7 @@
 #include "control/operator/forced_resume.h"
 #include "control/operator/health.h"
 #include "control/operator/path_view.h"
+#include "control/operator/release_view.h"
 #include "control/operator/reservation_view.h"
 #include "control/operator/views.h"
 #include "protocol/generation.h"
@@ -325,6 +326,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
   DrainSet parts;
   for (const DrainView& drain : best.drains) parts.set(drain.part, true);
   view.update(paths_json(site, survey, drained, parts));
+  view.update(releases_json(survey));
   judge_health(view);
   return view;
 }

@@ -12,17 +12,17 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kProbePatience = 500ms;
-constexpr std::uint32_t kLaterVersionsTried = 8;
+constexpr ClusterVersion kLaterVersionsTried = 8;
 
-std::string release_with(std::uint32_t wire_version) {
+std::string release_with(ClusterVersion wire_version) {
   if (wire_version == 5) return "Heliostat 0.3.0";
   if (wire_version == 6) return "Heliostat 0.4.0";
-  return wire_version < kWireVersion ? "an earlier Heliostat" : "a later Heliostat";
+  return wire_version < oldest_version() ? "an earlier Heliostat" : "a later Heliostat";
 }
 
 // An error if the peer gives no answer either way.
 Result<bool> speaks(SideThread& side_thread, const Cluster& cluster, const TlsContext& tls, NodeId node,
-                    std::uint32_t wire_version) {
+                    ClusterVersion wire_version) {
   const auto dialled = std::make_shared<std::promise<Result<Descriptor>>>();
   side_thread.dial(cluster.present_address(node), kProbePatience,
                    [dialled](Result<Descriptor> socket) { dialled->set_value(std::move(socket)); });
@@ -59,8 +59,8 @@ OtherVersion find_other_version(const Cluster& cluster, const Transport& transpo
   const auto tls = TlsContext::create(cluster, {Role::kClient}, Permission::kView);
   if (!tls) return {};
   SideThread side_thread;
-  for (std::uint32_t version = 1; version <= kWireVersion + kLaterVersionsTried; ++version) {
-    if (version == kWireVersion) continue;
+  for (ClusterVersion version = 1; version <= newest_version() + kLaterVersionsTried; ++version) {
+    if (version >= oldest_version() && version <= newest_version()) continue;
     const Result<bool> spoken = speaks(side_thread, cluster, **tls, *other.nodes.begin(), version);
     if (!spoken) break;
     other.release = release_with(version);

@@ -21,16 +21,18 @@ enum class FrameKind : std::uint8_t {
   kKeyring,       // Between processes: an encoded HeldKeyring, or nothing to ask for one.
   kWelcome,       // To a client: its credential is accepted, and there is room for it. `far_end` is its kind.
   kPackedReports,  // From a host: see report_stream.h. To a host it is empty, and asks it to start afresh.
+  kVersion,        // From a process: the cluster's version has risen to `far_end`.
 };
 
-inline constexpr std::uint8_t kFrameVersion = kWireVersion % 128;
+// The cluster version in which the forms of frames last changed. A message inside one names its own.
+inline constexpr ClusterVersion kFrameVersion = kFirstClusterVersion;
 
 // Little-endian on the wire, as in memory.
 struct FrameHeader {
   std::uint32_t payload_bytes = 0;
   FrameKind kind = FrameKind::kMessage;
   std::uint8_t urgent : 1 = 1;  // If 0, it may wait to share a packet.
-  // The wire version of the payload. A gateway passes it on unread, so it may differ from the connection's.
+  // A gateway passes it on unread, so it may differ from the connection's.
   std::uint8_t version : 7 = kFrameVersion;
   std::uint16_t far_end = 0;  // The host or switch on the other side of the gateway.
 };

@@ -30,7 +30,7 @@ void GatewayRoute::send(const Message& message) {
     return;
   }
   std::string bytes;
-  encode_message(message, bytes);
+  encode_message(message, bytes, ports_->mesh.version());
   const Time now = clock_now();
   stream_.send(now, std::move(bytes), is_urgent(message));
   flush(now);

@@ -83,6 +83,27 @@ void Mesh::drop_revoked(Time now, const std::function<bool(NodeId)>& spared) {
   }
 }
 
+void Mesh::announce_version() {
+  for (const auto& [id, peer] : peers_) {
+    if (peer->established) agree_on_version(*peer, peer->version);
+  }
+}
+
+// Even an isolated process tells its peers, as no later frame would. It may have learnt during a handshake.
+void Mesh::agree_on_version(Peer& peer, ClusterVersion version) {
+  peer.version = std::max(version, tls_.version());
+  if (version > tls_.version()) listener_.on_later_version(peer.id, version);
+  if (version == peer.version) return;
+  peer.queued += bytes_of(FrameHeader{.kind = FrameKind::kVersion, .far_end = peer.version});
+  list(peer);
+}
+
+ClusterVersion Mesh::version_for(NodeId id) const {
+  if (version() == newest_version()) return version();
+  const auto found = peers_.find(id);
+  return found == peers_.end() ? version() : std::max(version(), found->second->version);
+}
+
 bool Mesh::connected(NodeId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second->established;
@@ -275,7 +296,7 @@ void Mesh::open(Peer& peer, Result<Descriptor> socket) {
 }
 
 Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
-  auto [id, proof, for_emulator] = *connection->peer();
+  auto [id, proof, for_emulator, agreed] = *connection->peer();
   if (proof) {
     const Credential kind = proof->holder.kind;
     if (!has_business_at(self_.role, kind)) return failed("a {} has no business here", name_of(kind));
@@ -294,6 +315,7 @@ Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
   proof ? send(id, {.kind = FrameKind::kWelcome, .far_end = std::to_underlying(proof->holder.kind)})
         : listener_.on_connected(id);
   if (proof) --counters_.frames_out;  // It is no message.
+  agree_on_version(peer, agreed);
   if (!proof) connection->share_memory(loop_);
   attach(peer, std::move(connection));
   return {};
@@ -366,6 +388,7 @@ Result<> Mesh::serve(Peer& peer) {
     peer.down_since = kNever;
     peer.trouble.clear();
     peer.turned_away = 0;
+    agree_on_version(peer, connection.peer()->version);
     listener_.on_connected(peer.id);
   }
   return take_frames(peer);
@@ -376,6 +399,9 @@ Result<> Mesh::take_frames(Peer& peer) {
   while (const std::optional<Frame> frame = HELIO_TRY(connection.next_frame())) {
     if (frame->header.kind == FrameKind::kStamp) {
       take_stamp(peer, frame->payload);
+    } else if (frame->header.kind == FrameKind::kVersion) {
+      if (frame->header.far_end > newest_version()) return failed("{}", kOtherProtocol);
+      agree_on_version(peer, std::max(peer.version, static_cast<ClusterVersion>(frame->header.far_end)));
     } else if (!isolated_ || peer.id.role == Role::kClient) {
       listener_.on_frame(peer.id, *frame);
     }
@@ -409,6 +435,7 @@ void Mesh::reset(Peer& peer) {
   recycle(peer.queued);
   peer.largest_frame = 0;
   peer.restraint_percent = 0;
+  peer.version = 0;
   peer.down_since = std::min(peer.down_since, now);
   peer.deadline = now + pause_between_dials(now - peer.down_since);
   list(peer);

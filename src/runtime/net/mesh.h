@@ -30,6 +30,8 @@ class Mesh {
     virtual void on_connected(NodeId peer) = 0;
     // Likewise.
     virtual void on_packet_size(NodeId peer, std::size_t bytes) = 0;
+    // A peer writes a later version than this process. Any peer may say so.
+    virtual void on_later_version(NodeId peer, ClusterVersion version) = 0;
     // The connection broke, or could not be opened for frames that were waiting.
     virtual void on_lost(NodeId peer) = 0;
   };
@@ -45,6 +47,8 @@ class Mesh {
   void hang_up(NodeId id);
   // Hangs up on the peers that the TLS context no longer accepts, after what is queued for them.
   void drop_revoked(Time now, const std::function<bool(NodeId)>& spared);
+  // Tells the peers that the version of the TLS context has risen. One that cannot follow hangs up.
+  void announce_version();
   // While isolated, frames to and from every peer but clients vanish.
   void set_isolated(bool isolated) { isolated_ = isolated; }
 
@@ -66,6 +70,10 @@ class Mesh {
   void write_urgent(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
+  // The one that this process writes.
+  [[nodiscard]] ClusterVersion version() const { return tls_.version(); }
+  // The same, unless the peer has said that it writes a later one.
+  [[nodiscard]] ClusterVersion version_for(NodeId id) const;
   // Adds what this end knows to what the other has said.
   [[nodiscard]] ConnectionState complete(NodeId id, ConnectionState state) const;
   [[nodiscard]] std::vector<NodeId> connected_processes() const;
@@ -92,7 +100,8 @@ class Mesh {
     std::optional<ClientProof> client;
     std::unique_ptr<LocalQuery> query;  // Comes before the connection, on one machine.
     std::unique_ptr<Connection> connection;
-    bool established = false;  // The handshake is done, and named this peer.
+    bool established = false;    // The handshake is done, and named this peer.
+    ClusterVersion version = 0;  // Of its connection.
     bool standing = false;
     bool dialling = false;
     bool listed = false;  // In `unsettled_`.
@@ -124,6 +133,7 @@ class Mesh {
   Result<> take_frames(Peer& peer);
   bool redial_if_overslept(Peer& peer);
   bool try_next_identity(Peer& peer, std::string& why);
+  void agree_on_version(Peer& peer, ClusterVersion version);
   void take_stamp(Peer& peer, std::string_view bytes);
   void set_resend_wait(Peer& peer, bool patient) const;
   void reset(Peer& peer);

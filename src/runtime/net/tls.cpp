@@ -18,15 +18,32 @@ constexpr std::string_view kAsClient = "client";
 // And the one by which a host says that it dials for its emulator.
 constexpr std::string_view kAsEmulator = "emulator";
 
-// Peers must agree on the wire version, and on all that gives ids their meaning.
-std::basic_string<unsigned char> protocol_list(const Cluster& cluster, std::uint32_t wire_version) {
+// Peers must agree on all that gives ids their meaning.
+std::string shape_of(const Cluster& cluster) {
   const Fabric& fabric = cluster.site->fabric;
   const Layout& layout = cluster.site->layout;
-  std::string name =
-      fmt::format("heliostat/{}/{}-{}-{}-{}-{}-{}", wire_version, fabric.tors, fabric.statics.spines,
-                  fabric.rotors.spines, fabric.demand_aware.spines, layout.hosts, layout.collectors);
-  name.insert(name.begin(), static_cast<char>(name.size()));
-  return {name.begin(), name.end()};
+  return fmt::format("{}-{}-{}-{}-{}-{}", fabric.tors, fabric.statics.spines, fabric.rotors.spines,
+                     fabric.demand_aware.spines, layout.hosts, layout.collectors);
+}
+
+std::string protocol_name(std::string_view shape, ClusterVersion version) {
+  return fmt::format("heliostat/{}/{}", version, shape);
+}
+
+// An ALPN list, oldest first.
+std::basic_string<unsigned char> protocol_list(std::string_view shape, ClusterVersion first,
+                                               ClusterVersion last) {
+  std::string list;
+  for (ClusterVersion version = first; version <= last; ++version) {
+    const std::string name = protocol_name(shape, version);
+    list += static_cast<char>(name.size()) + name;
+  }
+  return {list.begin(), list.end()};
+}
+
+void offer_versions(SSL& session, std::string_view shape, ClusterVersion first, ClusterVersion last) {
+  const auto protocols = protocol_list(shape, first, last);
+  HELIO_CHECK(SSL_set_alpn_protos(&session, protocols.data(), protocols.size()) == 0);
 }
 
 Result<Holder> holder_of(const X509* certificate) {
@@ -67,7 +84,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, N
   }
   const Identity& first = identities.front();
   std::unique_ptr<TlsContext> tls =
-      HELIO_TRY(showing(first, authority_file(cluster.credentials()), protocol_list(cluster, kWireVersion)));
+      HELIO_TRY(showing(first, authority_file(cluster.credentials()), shape_of(cluster)));
   if (!node && first.token.empty()) HELIO_TRY(check_permission(tls->context_.get(), first.file, needed));
   tls->as_replica_ = node && self.role == Role::kClient;
   tls->has_named_token_ = !node && !cluster.token.empty();
@@ -103,23 +120,21 @@ const TlsContext* TlsContext::towards(Role peer, std::size_t turned_away) const 
   if (index == 0) return this;
   if (index >= identities_.size()) return nullptr;
   const Identity& identity = identities_[index];
-  if (!identity.context) identity.context = showing(identity, authority_, protocols_).value_or(nullptr);
+  if (!identity.context) identity.context = showing(identity, authority_, shape_).value_or(nullptr);
   return identity.context.get();
 }
 
 Result<std::unique_ptr<TlsContext>> TlsContext::showing(const Identity& identity,
-                                                        std::filesystem::path authority,
-                                                        std::basic_string<unsigned char> protocols) {
+                                                        std::filesystem::path authority, std::string shape) {
   std::unique_ptr<TlsContext> tls(new TlsContext);
-  tls->protocols_ = std::move(protocols);
+  tls->shape_ = std::move(shape);
   tls->authority_ = std::move(authority);
 
   tls->context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = tls->context_.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
-      SSL_CTX_set_num_tickets(context, 0) != 1 ||
-      SSL_CTX_set_alpn_protos(context, tls->protocols_.data(), tls->protocols_.size()) != 0) {
+      SSL_CTX_set_num_tickets(context, 0) != 1) {
     return failed("cannot set up TLS: {}", take_openssl_error());
   }
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, tls.get());
@@ -157,12 +172,17 @@ Result<Holder> TlsContext::accepted_holder(const X509& certificate) const {
   return holder;
 }
 
+// Each end lists the versions from the one that it writes, so the first that they share is the later of
+// those.
 int TlsContext::choose_protocol(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
                                 const unsigned char* offered, unsigned offered_size, void* self) {
-  const auto& ours = static_cast<const TlsContext*>(self)->protocols_;
-  if (std::basic_string_view(offered, offered_size) != ours) return SSL_TLSEXT_ERR_ALERT_FATAL;
-  *chosen = ours.data() + 1;
-  *chosen_size = ours.front();
+  const auto& tls = *static_cast<const TlsContext*>(self);
+  const auto ours = protocol_list(tls.shape_, tls.version_, newest_version());
+  unsigned char* shared = nullptr;  // It points into the first list, which outlives this call.
+  if (SSL_select_next_proto(&shared, chosen_size, offered, offered_size, ours.data(), ours.size()) !=
+      OPENSSL_NPN_NEGOTIATED)
+    return SSL_TLSEXT_ERR_ALERT_FATAL;
+  *chosen = shared;
   return SSL_TLSEXT_ERR_OK;
 }
 
@@ -170,6 +190,7 @@ TlsSession TlsContext::new_session(bool dialling) const {
   TlsSession session(SSL_new(context_.get()));
   HELIO_CHECK(session != nullptr);
   if (as_replica_) HELIO_CHECK(SSL_set_tlsext_host_name(session.get(), std::string(kAsClient).c_str()) == 1);
+  if (dialling) offer_versions(*session, shape_, version_, newest_version());
   dialling ? SSL_set_connect_state(session.get()) : SSL_set_accept_state(session.get());
   return session;
 }
@@ -178,24 +199,26 @@ Result<Holder> TlsContext::identify(const SSL& session) const {
   const unsigned char* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(&session, &protocol, &protocol_size);
-  if (std::basic_string_view(protocol, protocol_size) != protocols_.substr(1))
-    return failed("it named no wire version");
-  const Holder holder = HELIO_TRY(accepted_holder(*SSL_get0_peer_certificate(&session)));
+  const std::string_view agreed(reinterpret_cast<const char*>(protocol), protocol_size);
+  ClusterVersion version = oldest_version();
+  while (version <= newest_version() && agreed != protocol_name(shape_, version)) ++version;
+  if (version > newest_version()) return failed("it named no wire version");
+  Holder holder = HELIO_TRY(accepted_holder(*SSL_get0_peer_certificate(&session)));
+  holder.version = version;
   const char* asked_for =
       SSL_is_server(&session) == 1 ? SSL_get_servername(&session, TLSEXT_NAMETYPE_host_name) : nullptr;
   if (asked_for == nullptr) return holder;
-  if (holder.id.role == Role::kTor) return Holder{.id = holder.id, .is_emulator = asked_for == kAsEmulator};
+  holder.is_emulator = holder.id.role == Role::kTor && asked_for == kAsEmulator;
   if (holder.id.role != Role::kController || asked_for != kAsClient) return holder;
-  return Holder{{Role::kClient}, ClientProof{.replica = holder.id}};
+  return Holder{{Role::kClient}, ClientProof{.replica = holder.id}, false, version};
 }
 
 void dial_as_emulator(SSL& session) {
   HELIO_CHECK(SSL_set_tlsext_host_name(&session, std::string(kAsEmulator).c_str()) == 1);
 }
 
-void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version) {
-  const auto protocols = protocol_list(cluster, wire_version);
-  HELIO_CHECK(SSL_set_alpn_protos(&session, protocols.data(), protocols.size()) == 0);
+void offer_wire_version(SSL& session, const Cluster& cluster, ClusterVersion version) {
+  offer_versions(session, shape_of(cluster), version, version);
 }
 
 std::string take_tls_error() {

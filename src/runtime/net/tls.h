@@ -15,7 +15,8 @@ using TlsSession = Owned<SSL, SSL_free>;
 struct Holder {
   NodeId id;  // Any client is client 0.
   std::optional<ClientProof> client;
-  bool is_emulator = false;  // A host has dialled for its emulator: see host_ends.h.
+  bool is_emulator = false;    // A host has dialled for its emulator: see host_ends.h.
+  ClusterVersion version = 0;  // Of the connection: the later of those that its two ends write.
 };
 
 // One process's identity. Outlives its sessions.
@@ -28,6 +29,9 @@ class TlsContext {
   // The identity to show a peer that has turned away so many others. Null if there is none left.
   [[nodiscard]] const TlsContext* towards(Role peer, std::size_t turned_away) const;
   void set_keyring(Keyring keyring) { keyring_ = std::move(keyring); }
+  // New connections are of this version, or of a later one that the other end writes.
+  void set_version(ClusterVersion version) { version_ = version; }
+  [[nodiscard]] ClusterVersion version() const { return version_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] bool accepts(const ClientProof& client) const {
     return client.replica ? !keyring_.has_revoked(*client.replica) : keyring_.find(client.holder) != nullptr;
@@ -48,15 +52,15 @@ class TlsContext {
   TlsContext() = default;
   static Result<std::vector<Identity>> client_identities(const Cluster& cluster, Permission needed);
   static Result<std::unique_ptr<TlsContext>> showing(const Identity& identity,
-                                                     std::filesystem::path authority,
-                                                     std::basic_string<unsigned char> protocols);
+                                                     std::filesystem::path authority, std::string shape);
   static int verify(X509_STORE_CTX* store, void* self);
   [[nodiscard]] Result<Holder> accepted_holder(const X509& certificate) const;
   static int choose_protocol(SSL* session, const unsigned char** chosen, unsigned char* chosen_size,
                              const unsigned char* offered, unsigned offered_size, void* self);
 
   Owned<SSL_CTX, SSL_CTX_free> context_;
-  std::basic_string<unsigned char> protocols_;  // An ALPN list with one name.
+  std::string shape_;  // What both ends must agree on, beside a version.
+  ClusterVersion version_ = oldest_version();
   Keyring keyring_;
   std::filesystem::path authority_;
   bool as_replica_ = false;           // A client with a replica's key.
@@ -67,7 +71,7 @@ class TlsContext {
 // Before the handshake of a dialling session.
 void dial_as_emulator(SSL& session);
 // For a dialling session that only asks whether its peer has that version.
-void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version);
+void offer_wire_version(SSL& session, const Cluster& cluster, ClusterVersion version);
 
 inline constexpr std::string_view kOtherProtocol =
     "it runs another version of Heliostat, or has another number of ToRs, spines, hosts or collectors";

@@ -30,6 +30,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   Result<> listen(const Address& address) { return mesh_.listen(address); }
 
   void send(NodeId to, const Message& message) override {
+    if (self_.role == Role::kClient && version() < newest_version() && !mesh_.connected(to))
+      return hold_until_connected(to, message);
     const auto* reports = std::get_if<Reports>(&message);
     if (reports != nullptr && to.role == Role::kController && !mesh_.connected(to)) unreached_leader_ = to;
     if (reports != nullptr && packs_reports(*site_)) {
@@ -57,7 +59,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     const bool for_emulator = to.role == Role::kTor && is_emulated(message) && has_emulator_.at(to.index);
     const NodeId end = for_emulator ? emulator_of(to) : to;
     if (routing_->relay(end, message)) return;
-    mesh_.send(end, {.urgent = is_urgent(message)}, [&](std::string& out) { encode_message(message, out); });
+    mesh_.send(end, {.urgent = is_urgent(message)},
+               [&](std::string& out) { encode_message(message, out, mesh_.version_for(end)); });
     if (const auto* reply = std::get_if<OperatorReply>(&message)) note_answer(to, *reply);
   }
 
@@ -95,6 +98,12 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     tls_->set_keyring(keyring);
     drop_revoked();
   }
+  void raise_version(ClusterVersion later) override {
+    if (later <= version()) return;
+    tls_->set_version(later);
+    mesh_.announce_version();
+  }
+  [[nodiscard]] ClusterVersion version() const override { return tls_->version(); }
   void set_isolated(bool isolated) override {
     mesh_.set_isolated(isolated);
     if (isolated || !handlers.connected) return;
@@ -114,6 +123,13 @@ class MeshTransport final : public Transport, private Mesh::Listener {
  private:
   static bool is_emulated(const Message& message) {
     return std::holds_alternative<Frames>(message) || std::holds_alternative<LinkBeat>(message);
+  }
+
+  // Only the handshake tells a client which version to write. The frame says nothing new, but makes the mesh
+  // dial, and report a failure.
+  void hold_until_connected(NodeId to, const Message& message) {
+    held_[to].push_back(message);
+    mesh_.send(to, {.kind = FrameKind::kVersion, .far_end = version()});
   }
 
   std::unique_ptr<Routing> make_routing(const Cluster& cluster, Connections connections) {
@@ -157,6 +173,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
                    ? handlers.keyring(process_of(from), frame.payload)
                    : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kStamp:  // The mesh keeps those.
+      case FrameKind::kVersion:
       case FrameKind::kWelcome:
         break;
       case FrameKind::kRestart:
@@ -169,6 +186,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void on_connected(NodeId peer) override {
     routing_->connected(peer);
+    if (const auto held = held_.extract(peer)) {
+      for (const Message& message : held.mapped()) send(peer, message);
+    }
     if (handlers.connected && !is_emulator(peer)) handlers.connected(peer, false);
   }
 
@@ -176,7 +196,12 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (handlers.sized_packets && !is_emulator(peer)) handlers.sized_packets(peer, bytes);
   }
 
+  void on_later_version(NodeId peer, ClusterVersion later) override {
+    if (handlers.later_version) handlers.later_version(process_of(peer), later);
+  }
+
   void on_lost(NodeId peer) override {
+    held_.erase(peer);
     revoking_.erase(peer);
     packers_.erase(peer);
     unpackers_.erase(peer);
@@ -250,7 +275,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (asked_at.size() != sizeof(Time)) return mesh_.refuse(Refusal::kMalformed);
     ProcessUsage answer = usage();
     std::memcpy(&answer.asked_at, asked_at.data(), sizeof(Time));
-    mesh_.send(client, {.kind = FrameKind::kUsage}, encode_usage(answer));
+    mesh_.send(client, {.kind = FrameKind::kUsage}, encode_usage(answer, mesh_.version_for(client)));
   }
 
   void take_usage(NodeId from, std::string_view bytes) {
@@ -272,6 +297,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   std::string encoded_beat_;
   // Its reports can go by a collector, so a host need not wait for a dial that a firewall may never answer.
   std::optional<NodeId> unreached_leader_;
+  std::map<NodeId, std::vector<Message>> held_;
   std::map<NodeId, ReportPacker> packers_;
   std::map<NodeId, ReportUnpacker> unpackers_;
   // Clients whose restore or change of credentials is open. It may revoke the credential that asked for it,

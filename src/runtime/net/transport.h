@@ -30,6 +30,8 @@ class Transport {
     std::function<void(NodeId from, std::string_view bytes)> keyring;
     std::function<void(NodeId peer, std::size_t bytes)>
         sized_packets;  // Of each new connection to a process.
+    // A peer says that the cluster has been finalized. It may not call the transport.
+    std::function<void(NodeId from, ClusterVersion version)> later_version;
   };
 
   // Listens, unless `self` is a client, which takes a credential with the permission. The loop and the
@@ -59,6 +61,9 @@ class Transport {
   // Clients that it lacks, and processes that it has revoked, are refused from now on, on open connections
   // too.
   virtual void set_keyring(const Keyring& keyring) = 0;
+  // From now on it writes this version, and has nothing to do with programs that lack it. It never goes back.
+  virtual void raise_version(ClusterVersion version) = 0;
+  [[nodiscard]] virtual ClusterVersion version() const = 0;
   // While isolated, messages to and from every peer but clients vanish.
   virtual void set_isolated(bool isolated) = 0;
   // Why a peer cannot be reached, if that is known.

@@ -57,7 +57,9 @@ void add_metrics(const ProcessUsage& usage, std::vector<Metric>& metrics) {
   }
 }
 
-std::string encode_usage(const ProcessUsage& usage) { return encode(usage); }
-Result<ProcessUsage> decode_usage(std::string_view bytes) { return decode<ProcessUsage>(bytes); }
+std::string encode_usage(const ProcessUsage& usage, ClusterVersion version) {
+  return encode_versioned(usage, version);
+}
+Result<ProcessUsage> decode_usage(std::string_view bytes) { return decode_versioned<ProcessUsage>(bytes); }
 
 }  // namespace heliostat

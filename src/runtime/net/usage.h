@@ -22,7 +22,7 @@ struct ProcessUsage {
 ProcessUsage own_usage(Time started_at, const NetCounters& net);
 void add_metrics(const ProcessUsage& usage, std::vector<Metric>& metrics);
 
-std::string encode_usage(const ProcessUsage& usage);
+std::string encode_usage(const ProcessUsage& usage, ClusterVersion version);
 Result<ProcessUsage> decode_usage(std::string_view bytes);
 
 }  // namespace heliostat

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <sstream>
 
 #include "runtime/system/paths.h"
 
@@ -48,6 +49,14 @@ struct SchedulingAttributes {
   std::uint64_t period_ns = 0;
 };
 
+std::vector<char*> argv_of(const std::vector<std::string>& command) {
+  std::vector<char*> argv;
+  argv.reserve(command.size() + 1);
+  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
+  argv.push_back(nullptr);
+  return argv;
+}
+
 sigset_t real_time_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -76,12 +85,16 @@ void block_real_time_signals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+void block_reload_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 // fork() would make this process's other threads fault on every page that they write, in mid-run.
 Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command, int log) {
-  std::vector<char*> argv;
-  argv.reserve(command.size() + 1);
-  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
-  argv.push_back(nullptr);
+  const std::vector<char*> argv = argv_of(command);
   const Descriptor input = HELIO_TRY(open_file("/dev/null", O_RDONLY));
   sigset_t all;
   const sigset_t real_time = real_time_signals();
@@ -96,6 +109,15 @@ Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command
   if (pid == 0) become(words, input_number, log, parent, real_time);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (pid < 0) return system_failure("start", command.front());
+  ChildProcess child;
+  child.pid_ = pid;
+  return child;
+}
+
+std::optional<ChildProcess> ChildProcess::adopt(pid_t pid) {
+  siginfo_t state{};
+  if (pid <= 0 || waitid(P_PID, static_cast<id_t>(pid), &state, WEXITED | WNOHANG | WNOWAIT) != 0)
+    return std::nullopt;
   ChildProcess child;
   child.pid_ = pid;
   return child;
@@ -123,6 +145,27 @@ std::string describe_wait_status(int status) {
 }
 
 std::filesystem::path own_program() { return kOwnProgram; }
+
+Result<std::vector<std::string>> own_arguments() {
+  std::istringstream line(HELIO_TRY(read_whole_file("/proc/self/cmdline")));
+  std::vector<std::string> words;
+  line.ignore(std::numeric_limits<std::streamsize>::max(), '\0');
+  for (std::string word; std::getline(line, word, '\0');) words.push_back(word);
+  return words;
+}
+
+Result<> become_program(const std::vector<std::string>& arguments, std::span<const int> kept) {
+  std::vector<std::string> command{own_program()};
+  std::ranges::copy(arguments, std::back_inserter(command));
+  for (const int descriptor : kept) fcntl(descriptor, F_SETFD, 0);
+  sigset_t before;
+  pthread_sigmask(SIG_BLOCK, nullptr, &before);
+  block_reload_signal();
+  execv(command.front().c_str(), argv_of(command).data());
+  Result<> failure = system_failure("start", command.front());
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return failure;
+}
 
 std::vector<int> allowed_cores() {
   cpu_set_t set{};

@@ -18,6 +18,8 @@ inline int isolate_signal() { return SIGRTMIN + 1; }
 inline int heal_signal() { return SIGRTMIN + 2; }
 // Keeps them for EventLoop::on_signal(). Call it before any thread starts.
 void block_real_time_signals();
+// Likewise for SIGHUP, which would otherwise end the process.
+void block_reload_signal();
 
 // A process that cannot outlive this object, nor the thread that started it, even if it is paused and this
 // process is killed.
@@ -27,6 +29,9 @@ class ChildProcess {
   // blocked, so that they wait for its handlers, and in a session of its own, out of reach of Ctrl-C.
   // Under `nice` it gets only a process group.
   static Result<ChildProcess> start(const std::vector<std::string>& command, int log);
+
+  // A child that this process had before become_program(). Empty if it has no such child.
+  static std::optional<ChildProcess> adopt(pid_t pid);
 
   ChildProcess() = default;
   ChildProcess(ChildProcess&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
@@ -52,6 +57,11 @@ std::string describe_wait_status(int status);
 
 // The path by which this program was started. Links stay in it, so after an upgrade it leads to the new file.
 std::filesystem::path own_program();
+// The words that it was started with, after the program's name.
+Result<std::vector<std::string>> own_arguments();
+// Runs the file at own_program() in place of this one, and returns only if it cannot. The process keeps its
+// children and the descriptors `kept`. Call it from the thread that started the children.
+Result<> become_program(const std::vector<std::string>& arguments, std::span<const int> kept);
 // The cores that this process may run on.
 std::vector<int> allowed_cores();
 // Keeps the calling thread to these cores. An empty list changes nothing.

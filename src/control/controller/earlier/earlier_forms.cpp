@@ -121,14 +121,15 @@ Result<StoredState> decode_earlier_snapshot(std::string_view bytes, const IdLimi
 
 Result<Backup> decode_earlier_backup(std::string_view bytes) {
   // Version 6 lacks only the last field, which takes no bytes while it is empty.
-  if (bytes.starts_with('\6')) return decode<Backup>(bytes.substr(1));
+  if (bytes.starts_with('\6')) return decode<Backup>(bytes.substr(1), {}, version_of(bytes));
   // Each of these versions ends one field before the next.
   std::string missing;
   for (const auto& [version, field] :
        {std::pair('\5', encode(std::vector<Circuit>())), std::pair('\4', encode(ReservationBook())),
         std::pair('\3', encode(std::vector<Growth>()))}) {
     missing.insert(0, field);
-    if (bytes.starts_with(version)) return decode<Backup>(std::string(bytes.substr(1)) + missing);
+    if (bytes.starts_with(version))
+      return decode<Backup>(std::string(bytes.substr(1)) + missing, {}, version_of(bytes));
   }
   if (bytes.starts_with(version2::kVersion))
     return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));

@@ -9,7 +9,6 @@
 namespace heliostat {
 namespace {
 
-constexpr char kBackupVersion = 7;
 // Leaves every count that a restore takes over room to rise.
 constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 52;
 
@@ -118,11 +117,13 @@ Result<> check_contents(const Backup& backup) {
   return check_saved_requests(backup);
 }
 
-std::string encode_backup(const Backup& backup) { return kBackupVersion + encode(backup); }
+std::string encode_backup(const Backup& backup, ClusterVersion version) {
+  return encode_versioned(backup, version);
+}
 
 Result<Backup> decode_backup(std::string_view bytes) {
-  Result<Backup> backup =
-      bytes.starts_with(kBackupVersion) ? decode<Backup>(bytes.substr(1)) : decode_earlier_backup(bytes);
+  Result<Backup> backup = version_of(bytes) >= kFirstClusterVersion ? decode_versioned<Backup>(bytes)
+                                                                    : decode_earlier_backup(bytes);
   if (!backup) return bad_input("the backup cannot be read: {}", backup.error().message);
   if (const Result<> sound = check_contents(*backup); !sound)
     return bad_input("the backup contradicts itself: {}", sound.error().message);

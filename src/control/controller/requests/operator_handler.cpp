@@ -38,6 +38,13 @@ BackupOrigin backup_origin(const Raft& raft) {
   return {raft.cluster(), raft.log_id(), generation_of(raft.term())};
 }
 
+Result<Entry> version_entry(RequestId id, const Finalize& finalize) {
+  if (finalize.version > newest_version())
+    return failed("the leader runs Heliostat {}, which lacks cluster version {}", release_name(),
+                  finalize.version);
+  return VersionEntry{id, finalize.version};
+}
+
 }  // namespace
 
 OperatorHandler::OperatorHandler(LeaderCore& core, Raft& raft, SwitchQuorum& quorum, Proposer& proposer,
@@ -160,7 +167,7 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const Ope
                          .text = "the backup could not be restored, as " + sound.error().message};
   }
   return OperatorReply{.text = std::string(backup.running != RequestId() ? kLacksSteps : ""),
-                       .backup = encode_backup(backup)};
+                       .backup = encode_backup(backup, state_.version())};
 }
 
 std::optional<OperatorReply> OperatorHandler::answer_without_log(Time now, const OpenRequest& open) const {
@@ -181,6 +188,8 @@ std::optional<Checked<Entry>> OperatorHandler::own_entry(Time now, OpenRequest& 
   if (auto* restore = std::get_if<Restore>(&open.request.body)) return restore_entry(now, open, *restore);
   if (auto* change = std::get_if<ChangeCredential>(&open.request.body))
     return Checked<Entry>(entry_for(raft_, state_, id, *change, open.note));
+  if (const auto* finalize = std::get_if<Finalize>(&open.request.body))
+    return Checked<Entry>(version_entry(id, *finalize));
   auto* members = std::get_if<ChangeMembers>(&open.request.body);
   if (members == nullptr) return std::nullopt;
   complete_opposites(raft_, state_, proposer_, *members);

@@ -43,6 +43,9 @@ std::string describe(const OperatorRequest& request) {
             return fmt::format("replica force-resume ({} gone)", force.gone.size());
           },
           [](const ClearHalt&) { return string("replica clear-halt"); },
+          [](const Finalize& finalize) {
+            return fmt::format("cluster finalize (version: {})", finalize.version);
+          },
           [](const ChangeCredential& change) {
             const bool issues = change.action == ChangeCredential::Action::kIssue;
             return fmt::format("credential {} {:.64}{}{}", name_of(change.action), change.name,

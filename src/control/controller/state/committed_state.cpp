@@ -189,6 +189,13 @@ Result<> CommittedState::take(Token term, const DateEntry& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const VersionEntry& entry) {
+  HELIO_TRY(check_log_version(entry.version));
+  version_ = std::max(version_, entry.version);
+  if (entry.request != RequestId()) remember(entry.request);
+  return {};
+}
+
 Result<> CommittedState::take(Token /*term*/, const FaultsEntry& entry) {
   HELIO_TRY(check_spine(entry.spine));
   std::erase_if(faults_, [&](const FaultsEntry& known) { return known.spine == entry.spine; });
@@ -373,6 +380,14 @@ Result<> CommittedState::check_growth() const {
 Result<> CommittedState::check_spine(SpineId id) const {
   if (steers(id)) return {};
   return bad_input("the log moves spine {}, which is not demand-aware in this fabric", id);
+}
+
+Result<> check_log_version(ClusterVersion version) {
+  if (version <= newest_version()) return {};
+  return failed(
+      "the log has been finalized at cluster version {}, and Heliostat {} reads only up to {}. Install the "
+      "later release",
+      version, release_name(), newest_version());
 }
 
 std::string halt_refusal(const std::string& reason) {

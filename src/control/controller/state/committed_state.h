@@ -113,7 +113,10 @@ class CommittedState {
   Result<> apply(Token term, const Entry& entry);
   Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, CommittedTail tail);
   Result<> restore_notices(StoredNotices notices) { return notices_.restore(std::move(notices)); }
+  void restore_version(ClusterVersion version) { version_ = std::max(version, oldest_version()); }
 
+  // The one in which to write entries, snapshots and backups.
+  [[nodiscard]] ClusterVersion version() const { return version_; }
   // The fabric file's, with the settings that the log holds.
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
@@ -214,6 +217,7 @@ class CommittedState {
   Result<> take(Token term, const ReservationEntry& entry);
   Result<> take(Token term, const RunEntry& entry);
   Result<> take(Token term, const RoomEntry& entry);
+  Result<> take(Token term, const VersionEntry& entry);
 
   Result<> begin_schedule(const ScheduleEntry& entry, bool restores);
   Result<> await_schedule(const ScheduleEntry& entry, bool restates);
@@ -242,6 +246,7 @@ class CommittedState {
   const Fabric& file_;
   const Cabling cabling_{file_};
   Fabric fabric_;
+  ClusterVersion version_ = oldest_version();
   CommittedFacts facts_;
   RequestTrail trail_;
   NoticeLedger notices_;
@@ -264,6 +269,9 @@ class CommittedState {
 };
 
 Result<> check_shape(std::string_view what, const FabricShape& stored, const FabricShape& ours);
+
+// Fails, and so stops a replica, if this program cannot read a log of that version.
+Result<> check_log_version(ClusterVersion version);
 
 // What an operator is told while the controller is halted for `reason`.
 std::string halt_refusal(const std::string& reason);

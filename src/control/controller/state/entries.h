@@ -260,11 +260,17 @@ struct RoomEntry {
   std::uint64_t orders_count = 0;  // As in EmptiedEntry.
 };
 
+// Later entries, snapshots and messages are of this version. A replica that cannot read that stops here.
+struct VersionEntry {
+  RequestId request;  // 0 for the first entry of a new cluster.
+  ClusterVersion version = 0;
+};
+
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
                            RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
                            KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry,
-                           ReservationEntry, RunEntry, DateEntry, RoomEntry>;
+                           ReservationEntry, RunEntry, DateEntry, RoomEntry, VersionEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

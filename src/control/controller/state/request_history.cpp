@@ -23,7 +23,7 @@ bool is_cancel(const StoredRequest& record) { return record.asked.kind == Reques
 bool steers_planner(const StoredRequest& record) {
   using enum RequestKind;
   const Asked& asked = record.asked;
-  return std::ranges::count(std::array{kSchedule, kCancel, kPause, kClearHalt}, asked.kind) == 0 &&
+  return std::ranges::count(std::array{kSchedule, kCancel, kPause, kClearHalt, kFinalize}, asked.kind) == 0 &&
          !asked.is_about_credentials() && !asked.is_about_replicas();
 }
 

@@ -86,32 +86,39 @@ void serialize(Decoder& in, RestoreEntry& entry) {
 
 namespace {
 
-constexpr char kVersion = 4;
+// Of 0.8.0, whose fields are those that need no cluster version.
+constexpr ClusterVersion kFormatOf08 = 4;
+
+bool has_present_fields(std::string_view bytes) {
+  return version_of(bytes) == kFormatOf08 || version_of(bytes) >= kFirstClusterVersion;
+}
 
 template <class T>
-std::string encode_versioned(const T& value) {
-  std::string bytes(1, kVersion);
-  encode_to(bytes, value);
-  return bytes;
+Result<T> decode_stored(std::string_view bytes, const IdLimits& limits) {
+  HELIO_TRY(check_log_version(version_of(bytes)));
+  return decode_body<T>(bytes, limits);
 }
 
 }  // namespace
 
-std::string encode_entry(const Entry& entry) { return encode_versioned(entry); }
+std::string encode_entry(const Entry& entry, ClusterVersion version) {
+  return encode_versioned(entry, version);
+}
 
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
-  return bytes.starts_with(kVersion) ? decode_body<Entry>(bytes, limits)
-                                     : decode_earlier_entry(bytes, limits);
+  return has_present_fields(bytes) ? decode_stored<Entry>(bytes, limits)
+                                   : decode_earlier_entry(bytes, limits);
 }
 
 // Every version that has them gives them the same index.
 bool is_notice_entry(std::string_view bytes) {
-  static const std::string index = encode_entry(NoticeEntry{}).substr(1, sizeof(std::uint32_t));
-  return !bytes.empty() && bytes.substr(1).starts_with(index);
+  static const std::string index =
+      std::string(without_version(encode_entry(NoticeEntry{})).substr(0, sizeof(std::uint32_t)));
+  return without_version(bytes).starts_with(index);
 }
 
 Result<> check_readable(const Entry& entry, const IdLimits& limits) {
-  const Result<Entry> again = decode<Entry>(encode(entry), limits);
+  const Result<Entry> again = decode_versioned<Entry>(encode_entry(entry, newest_version()), limits);
   if (!again) return bad_input("it holds what no log can store ({})", again.error().message);
   return {};
 }
@@ -142,10 +149,10 @@ FrozenState freeze(const CommittedState& state) {
                            state.reservations().book(), state.trail(), state.lasting(), state.date(),
                            state.room_waits()}},
       state.wiring());
-  return {snapshot_bytes_of(state), [copy] {
+  return {snapshot_bytes_of(state), [copy, version = state.version()] {
             StoredState whole = copy->first;
             whole.circuits = copy->second.circuits();
-            return encode_versioned(whole);
+            return encode_versioned(whole, version);
           }};
 }
 
@@ -170,12 +177,13 @@ std::string encode_outline(const CommittedState& state) {
       .tail = {.reservations = state.reservations().book(), .room_waits = state.room_waits()}};
   if (state.schedule_runs())
     outline.facts.schedule.emplace().schedule.steps.append({{.at = kMaxScheduleLength}});
-  return encode_versioned(outline);
+  return encode_versioned(outline, state.version());
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
-  StoredState stored = HELIO_TRY(bytes.starts_with(kVersion) ? decode_body<StoredState>(bytes, limits)
-                                                             : decode_earlier_snapshot(bytes, limits));
+  StoredState stored = HELIO_TRY(has_present_fields(bytes) ? decode_stored<StoredState>(bytes, limits)
+                                                           : decode_earlier_snapshot(bytes, limits));
+  state.restore_version(version_of(bytes));
   HELIO_TRY(state.restore_notices(std::move(stored.notices)));
   return state.restore(std::move(stored.facts), stored.circuits, std::move(stored.tail));
 }

@@ -1,4 +1,5 @@
-// The bytes of log entries and snapshots. Each starts with a format version.
+// The bytes of log entries and snapshots. Each starts with its cluster version, or with an earlier release's
+// number for its format.
 #pragma once
 
 #include <string>
@@ -19,7 +20,7 @@ struct StoredState {
 void serialize(Encoder& out, StoredState& state);
 void serialize(Decoder& in, StoredState& state);
 
-std::string encode_entry(const Entry& entry);
+std::string encode_entry(const Entry& entry, ClusterVersion version = oldest_version());
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
 // Without decoding it.
 bool is_notice_entry(std::string_view bytes);

@@ -15,10 +15,10 @@ void load(Decoder& in, NoticeRun& run);
 void save(Encoder& out, const KeptPorts& ports);
 void load(Decoder& in, KeptPorts& ports);
 
-// Passes over the byte that gives the version.
+// Earlier releases numbered their formats below any cluster version, so those have no Since field.
 template <class T>
 Result<T> decode_body(std::string_view bytes, const IdLimits& limits) {
-  Result<T> value = decode<T>(bytes.substr(1), limits);
+  Result<T> value = decode<T>(without_version(bytes), limits, version_of(bytes));
   if (!value) return bad_input("the log does not fit this fabric: {}", value.error().message);
   return value;
 }

@@ -60,6 +60,7 @@ Asked asked_by(const OperatorRequest& request) {
                                        .replica = change.replica.value};
                         },
                         [](const ClearHalt&) { return Asked{kClearHalt}; },
+                        [](const Finalize&) { return Asked{kFinalize}; },
                         [](const auto&) { return Asked(); },
                     },
                     request.body);

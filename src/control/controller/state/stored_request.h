@@ -25,11 +25,12 @@ enum class RequestKind : std::uint8_t {
   kIssue,
   kRotate,
   kRevoke,
+  kFinalize,
 };
 constexpr auto enum_names(RequestKind) {
   return std::to_array<std::string_view>({"other", "schedule", "cancel", "rollback", "restore", "pause",
                                           "drain", "undrain", "settings", "add replica", "remove replica",
-                                          "clear halt", "issue", "rotate", "revoke"});
+                                          "clear halt", "issue", "rotate", "revoke", "finalize"});
 }
 
 // What a request asked for, as far as later requests depend on it. A field that its kind lacks has its
