@@ -83,10 +83,10 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
       return counters;
     };
     if (cluster.count(Role::kGateway) == 0) return;
-    runtime.transport().handlers.other_detours = [this] {
-      std::vector<SpineId> detours;
-      on_agent_thread([&] { detours = agent_transport_.detours(); });
-      return detours;
+    runtime.transport().handlers.other_short_of_routes = [this] {
+      std::vector<SpineId> spines;
+      on_agent_thread([&] { spines = agent_transport_.short_of_routes(); });
+      return spines;
     };
   }
 

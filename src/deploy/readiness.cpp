@@ -83,13 +83,12 @@ Result<Boots> run_probe(ReadinessProbe& probe, Runtime& runtime, Duration patien
   return probe.ready();
 }
 
-// Until then, a gateway may carry the hosts of others too, and so be the only way for every one of them.
-Result<> await_hosts_at_home(const Cluster& cluster, Runtime& runtime, const Boots& nodes,
-                             Duration patience) {
+// Until then, the next gateway to restart may be the only one that some host can use.
+Result<> await_all_routes(const Cluster& cluster, Runtime& runtime, const Boots& nodes, Duration patience) {
   ReadinessProbe probe(*cluster.site, replicas_of(cluster), nodes);
-  probe.await_hosts_at_home();
+  probe.await_all_routes();
   const Result<Boots> ready = run_probe(probe, runtime, patience, {});
-  if (!ready) return failed("waiting for hosts to use their home gateways: {}", ready.error().message);
+  if (!ready) return failed("waiting for hosts to reach all their gateways: {}", ready.error().message);
   return {};
 }
 
@@ -251,7 +250,7 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, cons
   while (!nodes.empty()) {
     const NodeId id = nodes.front();
     nodes.erase(nodes.begin());
-    if (id.role == Role::kGateway) HELIO_TRY(await_hosts_at_home(cluster, *runtime, everyone, patience));
+    if (id.role == Role::kGateway) HELIO_TRY(await_all_routes(cluster, *runtime, everyone, patience));
     // Only the leader can say that a controller is no member.
     Boots restarted = id.role == Role::kController ? everyone : Boots();
     restarted[id] = ready.contains(id) ? ready.at(id)

@@ -49,8 +49,8 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   answered_[from] = record->incarnation;
   node.starting = from.role == Role::kSwitch && !record->ready && record->faults.empty() &&
                   record->device_troubles.empty();
-  const bool detours_matter = hosts_at_home_ && record->ready;
-  node.unconnected = from.role != Role::kTor || detours_matter ? record->unconnected : std::vector<SpineId>();
+  const bool routes_matter = awaits_routes_ && record->ready;
+  node.unconnected = from.role != Role::kTor || routes_matter ? record->unconnected : std::vector<SpineId>();
   node.said_ready =
       (record->ready && node.unconnected.empty()) || (node.said_ready && from.role != Role::kController);
 }

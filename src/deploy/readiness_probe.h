@@ -20,8 +20,8 @@ class ReadinessProbe : public Node {
   // `replicas` are all that may lead. The layout outlives the probe.
   ReadinessProbe(const Site& site, const std::vector<NodeId>& replicas, const Boots& excluded);
 
-  // From now on, a host is ready only if it reaches every switch that is not drained by its home gateway.
-  void await_hosts_at_home() { hosts_at_home_ = true; }
+  // From now on, a host is ready only if it reaches every switch that is not drained by each of its gateways.
+  void await_all_routes() { awaits_routes_ = true; }
   // From now on, a member is ready only once it has stored a new entry. An idle disk may hang unnoticed.
   // `id` tells the answers from those to an earlier probe.
   void try_disks(RequestId id) { trial_id_ = id; }
@@ -64,7 +64,7 @@ class ReadinessProbe : public Node {
   std::map<NodeId, Time> status_due_;  // Of each replica.
   std::map<NodeId, Awaited> awaited_;
   bool awaits_members_ = false;
-  bool hosts_at_home_ = false;
+  bool awaits_routes_ = false;
   std::optional<RequestId> trial_id_;
   LogPosition trial_;  // The entry that a leader has logged for that.
   LogMark committed_;

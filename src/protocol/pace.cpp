@@ -73,6 +73,12 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
   };
   gap_ = std::max(gap_of(one, other), gap_of(other, one));
   const auto joins = [&](Role role) { return one == role || other == role; };
+  // A host writes to two gateways, so each of those connections has half of its share.
+  if (joins(Role::kTor) && joins(Role::kGateway) && budget.gateways > 1) {
+    PacketBudget half = budget;
+    half.per_second = (budget.per_second + 1) / 2;
+    gap_ = write_gap(half, fabric, Role::kGateway);
+  }
   if (joins(Role::kTor) && joins(Role::kController) && budget.per_second > 0)
     gap_ = with_bare_acks(Duration(1s) * static_cast<std::int64_t>(budget.hosts) /
                           share_of_hosts(budget.per_second));

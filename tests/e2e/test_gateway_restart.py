@@ -29,13 +29,11 @@ def log(heliostat, binary, tmp_path, request):
             supervisor.wait(60)
 
 
-def test_a_gateway_restarts_only_once_the_hosts_of_the_last_have_gone_home(heliostat, log):
-    def has_gone_home(host):
-        in_order = "\n".join(sorted(log.read_text().splitlines()))
-        between = in_order.partition("gateway:0: restarting")[2].partition("gateway:1: restarting")[0]
-        return between.rfind(f"{host}: moved to gateway:0") >= between.rfind(f"{host}: moved to gateway:1")
-
+def test_a_gateway_restarts_only_once_every_host_can_use_the_last(heliostat, log):
     heliostat("cluster", "restart", "gateway")
     wait_until(lambda: "gateway:1: restarting" in log.read_text())
-    assert has_gone_home("tor:0") and has_gone_home("tor:2"), log.read_text()
+    in_order = "\n".join(sorted(log.read_text().splitlines()))
+    between = in_order.partition("gateway:0: restarting")[2].partition("gateway:1: restarting")[0]
+    for host in range(4):
+        assert f"tor:{host}: reaches every switch by gateway:0 again" in between, in_order
     heliostat("ping", 1, 14, "--via", "rotor")

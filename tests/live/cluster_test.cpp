@@ -189,7 +189,7 @@ TEST_P(PlacementTest, PacingKeepsTheBusiestRolesWithinTheBudget) {
   EXPECT_GE(writes(kTor, kCollector), 1s / write_gap(cluster_, fabric_, kCollector));
   EXPECT_LT(hosts / cluster_.count(kCollector) * writes(kCollector, kTor), 25'000);
   if (gateways == 0) return;
-  EXPECT_LT((hosts / gateways + 1) * writes(kGateway, kTor) + 16 * writes(kGateway, kSwitch) +
+  EXPECT_LT(2 * (hosts / gateways + 1) * writes(kGateway, kTor) + 16 * writes(kGateway, kSwitch) +
                 48 * writes(kGateway, kSwitch, false),
             25'000);
 }

@@ -1,7 +1,4 @@
-#include <gtest/gtest-spi.h>
-
 #include "live/live_fixture.h"
-#include "runtime/net/gateway_choice.h"
 #include "runtime/net/link_rules.h"
 
 namespace heliostat {
@@ -10,238 +7,6 @@ namespace {
 using testing::ElementsAre;
 
 constexpr NodeId gateway(std::uint32_t index) { return {Role::kGateway, index}; }
-
-void check_times(GatewayChoice& choice, int count, std::optional<NodeId> hearing = {}) {
-  for (int i = 0; i < count; ++i) {
-    choice.check();
-    if (hearing) choice.heard(*hearing);
-  }
-}
-
-GatewayChoice at_home() {
-  GatewayChoice choice(HostId(0), {0, 3});
-  check_times(choice, 100, gateway(0));
-  return choice;
-}
-
-TEST(GatewayChoice, TheHostsOfADeadGatewaySpreadOverAllOthers) {
-  std::set<NodeId> seconds;
-  for (int host = 2; host < 20; host += 5) seconds.insert(gateway_of(HostId(host), 1, {0, 5}));
-  EXPECT_THAT(seconds, ElementsAre(gateway(0), gateway(1), gateway(3), gateway(4)));
-}
-
-TEST(GatewayChoice, LeavesASilentGatewayOnlyForOneThatAnswers) {
-  GatewayChoice choice = at_home();
-  check_times(choice, GatewayChoice::kSilentChecks);
-  EXPECT_EQ(choice.candidate(), gateway(1));
-  check_times(choice, GatewayChoice::kChecksPerTrial);
-  EXPECT_EQ(choice.candidate(), gateway(2));
-  EXPECT_EQ(choice.current(), gateway(0));
-  choice.heard(gateway(2));
-  EXPECT_EQ(choice.current(), gateway(2));
-  EXPECT_EQ(choice.candidate(), std::nullopt);
-}
-
-TEST(GatewayChoice, StaysIfTheSilenceEndsFirst) {
-  GatewayChoice choice = at_home();
-  check_times(choice, GatewayChoice::kSilentChecks);
-  choice.heard(gateway(0));
-  choice.heard(gateway(1));
-  EXPECT_EQ(choice.current(), gateway(0));
-}
-
-TEST(GatewayChoice, ReturnsHomeAfterProbation) {
-  GatewayChoice choice = at_home();
-  choice.lost(gateway(0));
-  choice.heard(gateway(1));
-  for (int i = 0; i < GatewayChoice::kChecksOfProbation; ++i) {
-    EXPECT_EQ(choice.current(), gateway(1));
-    check_times(choice, 1, gateway(1));
-    choice.heard(gateway(0));
-  }
-  EXPECT_EQ(choice.current(), gateway(0));
-}
-
-TEST(GatewayChoice, LeavesEachSilentGatewayAsSoonAsTheFirst) {
-  GatewayChoice choice = at_home();
-  for (int silences = 0; silences < 5; ++silences) {
-    check_times(choice, GatewayChoice::kSilentChecks);
-    ASSERT_NE(choice.candidate(), std::nullopt) << silences;
-    choice.heard(choice.candidate().value());
-  }
-}
-
-TEST(GatewayChoice, LeavesEachGatewayThatLosesTheSwitchAsSoonAsTheFirst) {
-  GatewayChoice choice = at_home();
-  for (int losses = 0; losses < 5; ++losses) {
-    choice.lacks(choice.current());
-    ASSERT_NE(choice.candidate(), std::nullopt) << losses;
-    choice.heard(choice.candidate().value());
-  }
-}
-
-// In 40 s in which the gateway in use fails to vouch for the switch for 0.4 s of each second, and what any
-// other says is `late_checks` old.
-int forced_moves_under_overload(GatewayChoice& choice, bool says_it_lacks, int late_checks) {
-  int moves = 0;
-  for (int check = 0; check < 640; ++check) {
-    const NodeId before = choice.current();
-    choice.check();
-    if (check % 16 >= 6) choice.heard(before);
-    if (check % 16 < 2 && says_it_lacks) choice.lacks(before);
-    if (const std::optional<NodeId> other = choice.candidate()) choice.heard(*other, late_checks);
-    moves += choice.current() != before ? 1 : 0;
-  }
-  return moves;
-}
-
-// Bug 761.
-TEST(GatewayChoice, StopsMovingWhenEveryGatewayIsSlow) {
-  for (const bool says_it_lacks : {false, true}) {
-    for (const int late_checks : {2, 6, 100}) {
-      GatewayChoice choice = at_home();
-      EXPECT_LE(forced_moves_under_overload(choice, says_it_lacks, late_checks), 5);
-    }
-  }
-}
-
-TEST(GatewayChoice, AfterOverloadStillLeavesADeadGatewayAtOnceAndASilentOneOnTime) {
-  GatewayChoice choice = at_home();
-  forced_moves_under_overload(choice, false, 6);
-  choice.lost(gateway(0));
-  choice.heard(gateway(1), 6);
-  EXPECT_EQ(choice.current(), gateway(1));
-  check_times(choice, GatewayChoice::kSilentChecks);
-  choice.heard(gateway(2));
-  EXPECT_EQ(choice.current(), gateway(2));
-}
-
-TEST(GatewayChoice, TakesEvenTheSlowestGatewayOnceItsOwnHasBeenSilentForALease) {
-  GatewayChoice choice = at_home();
-  check_times(choice, GatewayChoice::kSilentChecks + GatewayChoice::kMostChecksInDoubt);
-  choice.heard(gateway(1), 100);
-  EXPECT_EQ(choice.current(), gateway(1));
-}
-
-// The gateway in use falls silent, and another answers the first question after `checks`.
-bool leaves_on_first_answer(GatewayChoice& choice, int checks) {
-  check_times(choice, GatewayChoice::kSilentChecks);
-  const NodeId asked = choice.candidate().value();
-  check_times(choice, checks);
-  choice.heard(asked, checks - 1);
-  return choice.current() == asked;
-}
-
-// Bug 3154.
-TEST(GatewayChoice, LeavesASilentGatewayOnTheFirstAnswerHoweverSlow) {
-  for (int checks = 1; checks < GatewayChoice::kMostChecksInDoubt; ++checks) {
-    GatewayChoice choice = at_home();
-    EXPECT_TRUE(leaves_on_first_answer(choice, checks)) << checks;
-  }
-}
-
-TEST(GatewayChoice, DoesSoAgainOnceOverloadHasPassed) {
-  GatewayChoice choice = at_home();
-  forced_moves_under_overload(choice, false, 2);
-  check_times(choice, 200, choice.current());
-  EXPECT_TRUE(leaves_on_first_answer(choice, 3));
-}
-
-// Bug 3154, what is left of it.
-TEST(GatewayChoice, DoesSoTwiceInARow) {
-  GatewayChoice choice = at_home();
-  ASSERT_TRUE(leaves_on_first_answer(choice, 3));
-  const bool left = leaves_on_first_answer(choice, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(left), "left");
-}
-
-TEST(GatewayChoice, TakesNoAnswerFromBeforeTheSilence) {
-  GatewayChoice choice = at_home();
-  check_times(choice, GatewayChoice::kSilentChecks + 2);
-  choice.heard(gateway(1), 3);
-  EXPECT_EQ(choice.current(), gateway(0));
-}
-
-TEST(GatewayChoice, AsksSeldomWhileGatewaysAreTooBusyToAnswer) {
-  GatewayChoice choice(HostId(0), {0, 45});
-  std::set<std::optional<NodeId>> asked;
-  for (int check = 0; check < 320; ++check, choice.check()) asked.insert(choice.candidate());
-  EXPECT_LE(asked.size(), 12);
-}
-
-TEST(GatewayChoice, WaitsForAnOnlyGateway) {
-  GatewayChoice choice(HostId(3), {0, 1});
-  check_times(choice, 200);
-  EXPECT_EQ(choice.current(), gateway(0));
-  EXPECT_EQ(choice.candidate(), std::nullopt);
-}
-
-TEST(GatewayChoice, LeavesAGatewayThatHasLostTheSwitch) {
-  GatewayChoice choice = at_home();
-  choice.lacks(gateway(0));
-  EXPECT_EQ(choice.candidate(), gateway(1));
-  choice.heard(gateway(1));
-  EXPECT_EQ(choice.current(), gateway(1));
-}
-
-TEST(GatewayChoice, AsksEverMoreSeldomForASwitchThatNoGatewayHears) {
-  GatewayChoice choice = at_home();
-  choice.lacks(gateway(0));
-  int trials = 0;
-  for (int check = 0; check < 1000; ++check) {
-    const NodeId candidate = choice.candidate().value();
-    choice.lacks(candidate);
-    choice.check();
-    trials += choice.candidate() != candidate ? 1 : 0;
-  }
-  EXPECT_LE(trials, 7);
-}
-
-// How many checks a host of 47 gateways takes to come to the last, when each answers that it lacks the
-// switch.
-int checks_to_try_all(void (GatewayChoice::*answer)(NodeId)) {
-  GatewayChoice choice(HostId(0), {0, 47});
-  check_times(choice, 100, gateway(0));
-  (choice.*answer)(gateway(0));
-  int checks = 0;
-  for (; choice.candidate() != gateway(46); ++checks) {
-    (choice.*answer)(choice.candidate().value());
-    choice.check();
-  }
-  return checks;
-}
-
-TEST(GatewayChoice, SlowsDownOnlyOnceItHasAskedEveryGateway) {
-  EXPECT_EQ(checks_to_try_all(&GatewayChoice::lacks), 45 * GatewayChoice::kChecksPerTrial);
-}
-
-TEST(GatewayChoice, PassesAtOnceOverGatewaysThatHearNoSwitch) {
-  EXPECT_EQ(checks_to_try_all(&GatewayChoice::lacks_all), 45);
-}
-
-TEST(GatewayChoice, AsksEverMoreSeldomIfNoGatewayHearsAnySwitch) {
-  GatewayChoice choice = at_home();
-  choice.lacks_all(gateway(0));
-  int trials = 0;
-  for (int check = 0; check < 1000; ++check) {
-    const NodeId candidate = choice.candidate().value();
-    choice.lacks_all(candidate);
-    choice.check();
-    trials += choice.candidate() != candidate ? 1 : 0;
-  }
-  EXPECT_LE(trials, 7);
-}
-
-TEST(GatewayChoice, ANewHostTriesAFewOthersAsSoonAsItsHomeRefusesIt) {
-  GatewayChoice choice(HostId(0), {0, 9});
-  std::set<NodeId> tried;
-  choice.lost(gateway(0));
-  for (int refusals = 0; refusals < 20; ++refusals) {
-    tried.insert(choice.candidate().value());
-    choice.lost(choice.candidate().value());
-  }
-  EXPECT_THAT(tried, ElementsAre(gateway(1), gateway(2)));
-}
 
 class GatewayTest : public NetworkTest {
  protected:
@@ -340,7 +105,7 @@ TEST_F(GatewayTest, AHostMovesWhenItsGatewayDiesAndComesBackLater) {
 // Bug 4003.
 TEST_F(GatewayTest, WhatADeadGatewayHeldGoesByAnotherAndNeitherEndIsTold) {
   expect_exchange_through(home_);
-  ASSERT_TRUE(eventually([&] { return host_.transport->detours().empty(); }));
+  ASSERT_TRUE(eventually([&] { return host_.transport->short_of_routes().empty(); }));
   home_.paused = true;
   for (const std::uint64_t number : first_numbers(50)) {
     host_.transport->send(kSwitch, numbered<Uplink>(number));
@@ -403,7 +168,7 @@ TEST_F(GatewayTest, AHostMovesWhenItsGatewayFallsSilent) {
 // Bug 761.
 TEST_F(GatewayTest, FramesThatWereHeldUpInTheOldGatewayDoNotDrawTheSwitchBack) {
   expect_exchange_through(home_);
-  ASSERT_TRUE(eventually([&] { return host_.transport->detours().empty(); }));
+  ASSERT_TRUE(eventually([&] { return host_.transport->short_of_routes().empty(); }));
   home_.paused = true;
   host_.transport->send(kSwitch, numbered<Uplink>(7));
   connect(host_, spine_);
@@ -428,7 +193,8 @@ class DeathWithAGateway : public GatewayTest {
       second_host_.transport->send(kSwitch, numbered<Uplink>(0));
       for (const NodeId spine : {kSwitch, kSecondSwitch}) host_.transport->send(spine, numbered<Uplink>(0));
       for (Endpoint* spine : {&spine_, &second_spine_}) spine->transport->send(kHost, numbered<Downlink>(0));
-      return host_.transport->detours().empty() && !spine_.numbers_from<Uplink>(kSecondHost).empty() &&
+      return host_.transport->short_of_routes().empty() &&
+             !spine_.numbers_from<Uplink>(kSecondHost).empty() &&
              !host_.numbers_from<Downlink>(kSwitch).empty() &&
              !host_.numbers_from<Downlink>(kSecondSwitch).empty();
     }));

@@ -20,10 +20,24 @@ struct StreamFrame {
 struct StreamEnd {
   explicit StreamEnd(std::uint64_t first_number) : stream(first_number, kStreamLifetime) {}
 
-  void send(std::string message) { stream.send(now, std::move(message), true); }
+  void send(std::string message, Stream::Haste haste = Stream::Haste::kUrgent) {
+    stream.send(now, std::move(message), haste);
+  }
+  void change_route() {
+    stream.supersede(true);
+    cursor = {};
+  }
+  std::vector<StreamFrame> flush_copies() {
+    std::vector<StreamFrame> frames;
+    stream.flush_copies(second_cursor,
+                        [&](const StreamHeader& header, std::string_view message, bool /*urgent*/) {
+                          frames.push_back({header, std::string(message)});
+                        });
+    return frames;
+  }
   std::vector<StreamFrame> flush() {
     std::vector<StreamFrame> frames;
-    stream.flush(now, [&](const StreamHeader& header, std::string_view message, bool /*urgent*/) {
+    stream.flush(now, cursor, [&](const StreamHeader& header, std::string_view message, bool /*urgent*/) {
       frames.push_back({header, std::string(message)});
     });
     return frames;
@@ -38,6 +52,7 @@ struct StreamEnd {
   }
 
   Stream stream;
+  Stream::Cursor cursor, second_cursor;
   Time now;
   std::vector<std::string> taken;
 };
@@ -69,11 +84,24 @@ TEST_F(StreamTest, TakesTheFirstCopyAndKnowsTheLaterRoute) {
   host_.send("b");
   const std::vector<StreamFrame> held_up = host_.flush();
   spine_.take(held_up[0]);
-  host_.stream.repeat();
+  host_.change_route();
   host_.send("c");
   spine_.take_all(host_.flush());
   EXPECT_FALSE(spine_.take(held_up[1]).is_latest);
   EXPECT_THAT(spine_.taken, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(StreamTest, ASecondRouteCarriesWhatIsUrgentAndAllThatItWouldWaitFor) {
+  host_.send("renewal", Stream::Haste::kNone);
+  EXPECT_THAT(host_.flush_copies(), IsEmpty());
+  host_.send("release", Stream::Haste::kByEveryRoute);
+  host_.send("next renewal", Stream::Haste::kNone);
+  const std::vector<StreamFrame> held_up = host_.flush();
+  spine_.take_all(host_.flush_copies());
+  EXPECT_THAT(spine_.taken, ElementsAre("renewal", "release"));
+  EXPECT_THAT(host_.flush_copies(), IsEmpty());
+  spine_.take_all(held_up);
+  EXPECT_THAT(spine_.taken, ElementsAre("renewal", "release", "next renewal"));
 }
 
 TEST_F(StreamTest, RepeatsOnceForAGapHoweverManyFramesShowIt) {
@@ -138,16 +166,17 @@ TEST(StreamUnderFaults, HandsOverEveryMessageOnceAndInOrder) {
     std::array ends{StreamEnd(random()), StreamEnd(random())};
     std::array<std::vector<std::string>, 2> sent;
     std::array<std::vector<StreamFrame>, 2> under_way;  // From each end.
-    const auto send = [&](std::size_t end) {
-      ends[end].send(sent[end].emplace_back(std::to_string(sent[end].size())));
+    const auto send = [&](std::size_t end, Stream::Haste haste = Stream::Haste::kNone) {
+      ends[end].send(sent[end].emplace_back(std::to_string(sent[end].size())), haste);
     };
     for (int step = 0; step < 400; ++step) {
       const std::size_t end = random() % 2;
       std::vector<StreamFrame>& frames = under_way[end];
       const std::uint64_t draw = random() % 20;
-      if (draw < 4) send(end);
-      if (draw == 4) ends[end].stream.repeat();
+      if (draw < 4) send(end, draw < 2 ? Stream::Haste::kNone : Stream::Haste::kByEveryRoute);
+      if (draw == 4) ends[end].change_route();
       std::ranges::copy(ends[end].flush(), std::back_inserter(frames));
+      std::ranges::copy(ends[end].flush_copies(), std::back_inserter(frames));
       if (draw <= 4 || frames.empty()) continue;
       const auto frame = frames.begin() + static_cast<std::ptrdiff_t>(draw % 2 * random() % frames.size());
       if (draw >= 8) ends[1 - end].take(*frame);

@@ -12,13 +12,13 @@ void BeatBundles::add(NodeId hop, std::uint32_t far_end) {
   empty_ = false;
 }
 
-void BeatBundles::send(Mesh& mesh) {
+void BeatBundles::send(RoutingPorts& ports) {
   if (std::exchange(empty_, true)) return;
   for (auto& [hop, ends] : far_ends_) {
     if (ends.empty()) continue;
     std::ranges::sort(ends);
     ends.erase(std::ranges::unique(ends).begin(), ends.end());
-    mesh.send(hop, {.kind = FrameKind::kBeats, .urgent = 0}, encode(ends));
+    ports.send(hop, {.kind = FrameKind::kBeats, .urgent = 0}, encode(ends), {});
     ends.clear();
   }
 }

@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "runtime/net/mesh.h"
+#include "runtime/net/ports.h"
 
 namespace heliostat {
 
@@ -14,7 +14,7 @@ namespace heliostat {
 class BeatBundles {
  public:
   void add(NodeId hop, std::uint32_t far_end);
-  void send(Mesh& mesh);
+  void send(RoutingPorts& ports);
 
   // Calls `take` with each far end in a frame of FrameKind::kBeats. Returns false if the frame is malformed,
   // or as soon as `take` does.

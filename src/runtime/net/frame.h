@@ -22,6 +22,7 @@ enum class FrameKind : std::uint8_t {
   kWelcome,       // To a client: its credential is accepted, and there is room for it. `far_end` is its kind.
   kPackedReports,  // From a host: see report_stream.h. To a host it is empty, and asks it to start afresh.
   kVersion,        // From a process: the cluster's version has risen to `far_end`.
+  kWitness,        // To a gateway: whether it is connected to `far_end`. From one: that it is.
 };
 
 // The cluster version in which the forms of frames last changed. A message inside one names its own.

@@ -7,7 +7,7 @@
 #include "protocol/pace.h"
 #include "runtime/cluster/cluster.h"
 #include "runtime/net/crowding.h"
-#include "runtime/net/gateway_choice.h"
+#include "runtime/net/gateway_range.h"
 #include "runtime/net/host_ends.h"
 
 namespace heliostat {

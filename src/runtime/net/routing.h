@@ -1,33 +1,26 @@
 // How messages between hosts and switches find their way when a cluster has gateways.
 //
-// A gateway's heartbeat to a host has a byte for each spine: 0 if it does not hear that, and otherwise one
-// more than the heartbeats since it last did. A host asks for one with a heartbeat of its own, whose
-// `far_end` is a number that the answer repeats. Those that nobody asked for have 0. All other heartbeats are
-// empty.
+// A gateway's heartbeat to a host is a Hearing. A host asks for one with an empty heartbeat, and the answer
+// has kAnswer as its `far_end`. A gateway sends one unasked only when it begins or ceases to hear a switch.
+// Heartbeats between a gateway and a switch are empty.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
-#include "runtime/net/beat_bundles.h"
-#include "runtime/net/mesh.h"
+#include "protocol/node.h"
+#include "runtime/net/gateway_range.h"
+#include "runtime/net/host_ends.h"
+#include "runtime/net/ports.h"
 
 namespace heliostat {
+
+inline constexpr std::uint16_t kAnswer = 1;
 
 // This base sends everything directly. Hosts, switches and gateways each override their part. Hosts are named
 // as in host_ends.h.
 class Routing {
  public:
-  // What the transport offers a routing.
-  struct Ports {
-    Mesh& mesh;
-    BeatBundles& beats;  // The transport sends them at each flush.
-    std::function<void(NodeId from, std::string_view encoded)> deliver;
-    std::function<void(NodeId peer)> disconnected;
-    std::function<void(NodeId from)> deliver_beat;
-  };
-
   virtual ~Routing() = default;
 
   // Returns false if the message is to go directly.
@@ -38,9 +31,9 @@ class Routing {
   virtual bool take(NodeId /*from*/, const Frame& /*frame*/) { return false; }
   virtual void connected(NodeId /*peer*/) {}
   virtual void lost(NodeId /*peer*/) {}
-  // The switches that a host does not reach by its home gateway.
-  [[nodiscard]] virtual std::vector<SpineId> detours() const { return {}; }
-  // Returns when to call it again.
+  // The switches to which a host has fewer routes than it should, through the fault of a gateway.
+  [[nodiscard]] virtual std::vector<SpineId> short_of_routes() const { return {}; }
+  // Call it after each batch of the calls above. Returns when to call it again.
   virtual Time tick(Time /*now*/) { return kNever; }
 
  protected:
@@ -62,10 +55,12 @@ class Routing {
   };
 };
 
-// The cluster has gateways, and outlives the routing.
-std::unique_ptr<Routing> make_host_routing(const Cluster& cluster, HostId host, Connections connections,
-                                           Routing::Ports ports);
-std::unique_ptr<Routing> make_switch_routing(const Site& site, Routing::Ports ports);
-std::unique_ptr<Routing> make_gateway_routing(const Site& site, Mesh& mesh);
+// The site and the ports outlive each routing.
+std::unique_ptr<Routing> make_host_routing(const Site& site, HostId host, Connections connections,
+                                           GatewayRange gateways, RoutingPorts& ports);
+// The ranges are those that hosts' agents and emulators come by.
+std::unique_ptr<Routing> make_switch_routing(const Site& site, GatewayRange for_agents,
+                                             GatewayRange for_emulators, RoutingPorts& ports);
+std::unique_ptr<Routing> make_gateway_routing(const Site& site, RoutingPorts& ports);
 
 }  // namespace heliostat

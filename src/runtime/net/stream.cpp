@@ -1,5 +1,6 @@
 #include "runtime/net/stream.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace heliostat {
@@ -18,18 +19,19 @@ bool of_one_boot(std::uint64_t one, std::uint64_t other) {
 
 }  // namespace
 
-void Stream::send(Time now, std::string message, bool urgent) {
+void Stream::send(Time now, std::string message, Haste haste) {
   forget_old(now);
   while (kept_bytes_ > kMostKeptBytes) forget_oldest();
   kept_bytes_ += message.size();
-  kept_.push_back({now, std::move(message), urgent});
+  kept_.push_back({now, std::move(message), haste != Haste::kNone});
+  if (haste == Haste::kByEveryRoute) copied_until_ = first_ + kept_.size();
 }
 
 Stream::Arrival Stream::take(const StreamHeader& header, bool has_message) {
   if (header.expected - first_ <= kept_.size()) {
     while (first_ != header.expected) forget_oldest();
   }
-  if (header.failed_attempt == attempt_ && of_one_boot(header.expected, first_)) repeat();
+  if (header.failed_attempt == attempt_ && of_one_boot(header.expected, first_)) start_again();
 
   const std::uint64_t oldest = header.number - header.kept_before;
   const bool is_new_boot = !expected_ || !of_one_boot(*expected_, header.number);
@@ -41,36 +43,57 @@ Stream::Arrival Stream::take(const StreamHeader& header, bool has_message) {
   const std::int64_t ahead = numbers_between(*expected_, header.number);
   if (ahead > 0 && is_latest) {
     failed_attempt_ = header.attempt;
-    owes_frame_ = true;
+    owes_frame_ = mends_gap_ = true;
   }
   const bool is_next = ahead == 0 && has_message;
   if (is_next) ++*expected_;
   return {is_next, is_latest};
 }
 
-void Stream::repeat() {
+void Stream::supersede(bool at_once) {
   if (++attempt_ == 0) ++attempt_;
-  emitted_ = 0;
-  owes_frame_ = true;
+  owes_frame_ |= at_once;
+}
+
+void Stream::start_again() {
+  supersede(true);
+  ++start_;
+  mends_gap_ = true;
 }
 
 void Stream::give_up() {
   while (!kept_.empty()) forget_oldest();
 }
 
-void Stream::flush(Time now, const Emit& emit) {
-  const bool awaited = std::exchange(owes_frame_, false);
-  if (awaited) forget_old(now);
-  if (awaited && emitted_ == kept_.size()) emit(header_for(emitted_), {}, true);
-  for (; emitted_ < kept_.size(); ++emitted_)
-    emit(header_for(emitted_), kept_[emitted_].message, awaited || kept_[emitted_].urgent);
+void Stream::flush(Time now, Cursor& cursor, const Emit& emit) {
+  const bool urgent = std::exchange(mends_gap_, false);
+  if (std::exchange(owes_frame_, false)) {
+    forget_old(now);
+    if (place_of(cursor) == kept_.size()) emit(header_for(kept_.size()), {}, urgent);
+  }
+  emit_until(kept_.size(), cursor, urgent, emit);
+}
+
+void Stream::flush_copies(Cursor& cursor, const Emit& emit) const {
+  const std::int64_t end = numbers_between(first_, copied_until_);
+  if (end > 0) emit_until(static_cast<std::size_t>(end), cursor, false, emit);
+}
+
+std::size_t Stream::place_of(const Cursor& cursor) const {
+  if (cursor.start != start_) return 0;
+  return static_cast<std::size_t>(std::max<std::int64_t>(numbers_between(first_, cursor.next), 0));
+}
+
+void Stream::emit_until(std::size_t end, Cursor& cursor, bool urgent, const Emit& emit) const {
+  std::size_t place = place_of(cursor);
+  for (; place < end; ++place) emit(header_for(place), kept_[place].message, urgent || kept_[place].urgent);
+  cursor = {first_ + place, start_};
 }
 
 void Stream::forget_oldest() {
   kept_bytes_ -= kept_.front().message.size();
   kept_.pop_front();
   ++first_;
-  if (emitted_ > 0) --emitted_;
 }
 
 void Stream::forget_old(Time now) {

@@ -16,7 +16,7 @@ struct StreamHeader {
   std::uint64_t number = 0;
   std::uint64_t expected = 0;        // The sender has taken the other direction up to this number.
   std::uint32_t kept_before = 0;     // How many earlier messages the sender can still repeat.
-  std::uint16_t attempt = 0;         // Rises each time that the sender starts again from the oldest. Never 0.
+  std::uint16_t attempt = 0;         // Rises when the sender changes routes, or starts again. Never 0.
   std::uint16_t failed_attempt = 0;  // The last of the other direction that showed a gap, or 0.
 };
 static_assert(sizeof(StreamHeader) == 24);
@@ -26,10 +26,10 @@ static_assert(sizeof(StreamHeader) == 24);
 // depends on one gateway. It has no I/O or clock, and spec/routes.pml checks it.
 //
 // The sender keeps each message until it is acknowledged, which the messages of the other direction do. The
-// receiver takes only the next number, and decodes nothing else. Each attempt sends all that is kept, in
-// order, so a route that works needs no buffer at the receiver.
+// receiver takes only the next number, and decodes nothing else. Each route carries an unbroken run from the
+// oldest that is kept, so the receiver needs no buffer, and takes each message from whichever is first.
 //
-// A new attempt needs a cause: another route, or the receiver's word of a gap. Nothing is repeated on a
+// A repeat needs a cause: another route, or the receiver's word of a gap. Nothing is repeated on a
 // timer, since a route that is only slow would get slower. The loss of a last message shows with the next,
 // and both ends keep sending for as long as they wait for anything.
 class Stream {
@@ -37,26 +37,38 @@ class Stream {
   // With no message, the frame only carries its header.
   using Emit = std::function<void(const StreamHeader& header, std::string_view message, bool urgent)>;
 
+  enum class Haste : std::uint8_t { kNone, kUrgent, kByEveryRoute };
+
+  // How far one route has been given the messages. A new one begins with the oldest that is kept.
+  struct Cursor {
+    std::uint64_t next = 0;
+    std::uint64_t start = 0;  // It is void once the stream has started again.
+  };
+
   struct Arrival {
     bool is_next = false;    // Its message is to be handed over.
-    bool is_latest = false;  // No frame of a later attempt has come, so the peer now uses this one's route.
+    bool is_latest = false;  // No frame of a later attempt has come, so the peer now uses this one's routes.
   };
 
   // A peer that is further behind loses the oldest.
   static constexpr std::size_t kMostKeptBytes = 4 << 20;
 
   // `first_number` is random. Messages are given up once they are `lifetime` old.
-  Stream(std::uint64_t first_number, Duration lifetime) : lifetime_(lifetime), first_(first_number) {}
+  Stream(std::uint64_t first_number, Duration lifetime)
+      : lifetime_(lifetime), first_(first_number), copied_until_(first_number) {}
 
   // The message is not empty.
-  void send(Time now, std::string message, bool urgent);
+  void send(Time now, std::string message, Haste haste);
   Arrival take(const StreamHeader& header, bool has_message);
-  // Begins a new attempt, as when the route has changed.
-  void repeat();
+  // The routes have changed, so frames that are under way are not the latest. If `at_once`, the next flush
+  // emits a frame even with no message to send.
+  void supersede(bool at_once);
   // The peer has died, so nothing that is kept will be wanted.
   void give_up();
-  // Emits the frames that the calls above have made due.
-  void flush(Time now, const Emit& emit);
+  // Emits the frames that the calls above have made due on the main route.
+  void flush(Time now, Cursor& cursor, const Emit& emit);
+  // The same for any other, which carries messages only as far as the last of Haste::kByEveryRoute.
+  void flush_copies(Cursor& cursor, const Emit& emit) const;
 
   [[nodiscard]] std::size_t kept() const { return kept_.size(); }
 
@@ -67,6 +79,9 @@ class Stream {
     bool urgent = false;
   };
 
+  void start_again();
+  [[nodiscard]] std::size_t place_of(const Cursor& cursor) const;
+  void emit_until(std::size_t end, Cursor& cursor, bool urgent, const Emit& emit) const;
   void forget_oldest();
   void forget_old(Time now);
   [[nodiscard]] StreamHeader header_for(std::size_t place) const;
@@ -74,10 +89,12 @@ class Stream {
   Duration lifetime_;
   std::deque<Kept> kept_;
   std::size_t kept_bytes_ = 0;
-  std::uint64_t first_;      // The number of the oldest that is kept.
-  std::size_t emitted_ = 0;  // How many of those this attempt has sent.
+  std::uint64_t first_;         // The number of the oldest that is kept.
+  std::uint64_t copied_until_;  // Every route carries the messages before this number.
+  std::uint64_t start_ = 1;
   std::uint16_t attempt_ = 1;
   bool owes_frame_ = false;  // The peer waits for a header.
+  bool mends_gap_ = false;   // Messages wait for it too.
 
   std::optional<std::uint64_t> expected_;
   std::uint16_t peers_attempt_ = 0;

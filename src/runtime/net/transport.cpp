@@ -1,12 +1,15 @@
 #include "runtime/net/transport.h"
 
 #include <map>
+#include <random>
 
 #include "protocol/report_stream.h"
 #include "protocol/request_kinds.h"
+#include "runtime/net/mesh.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
 #include "runtime/system/clock.h"
+#include "runtime/system/log.h"
 
 namespace heliostat {
 namespace {
@@ -43,9 +46,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     // A host's state machine knows nothing of gateways.
     const auto* record = std::get_if<Record>(&message);
     if (record == nullptr) return route(to, message);
-    std::vector<SpineId> spines = detours();
-    if (handlers.other_detours) {
-      std::ranges::copy(handlers.other_detours(), std::back_inserter(spines));
+    std::vector<SpineId> spines = short_of_routes();
+    if (handlers.other_short_of_routes) {
+      std::ranges::copy(handlers.other_short_of_routes(), std::back_inserter(spines));
       std::ranges::sort(spines);
       spines.erase(std::ranges::unique(spines).begin(), spines.end());
     }
@@ -80,7 +83,6 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (std::exchange(revoker_answered_, false)) drop_revoked();
     if (const std::optional<NodeId> leader = std::exchange(unreached_leader_, std::nullopt))
       report_loss(*leader);
-    beats_.send(mesh_);
     const Time routing_due = routing_->tick(now);
     return std::min(routing_due, mesh_.flush(now));
   }
@@ -113,7 +115,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   [[nodiscard]] std::optional<Credential> kind_at_replicas() const override {
     return mesh_.kind_at_replicas();
   }
-  [[nodiscard]] std::vector<SpineId> detours() const override { return routing_->detours(); }
+  [[nodiscard]] std::vector<SpineId> short_of_routes() const override { return routing_->short_of_routes(); }
   ProcessUsage usage() override {
     NetCounters counters = mesh_.count();
     if (handlers.other_counters) counters += handlers.other_counters();
@@ -121,6 +123,32 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
  private:
+  class Ports final : public RoutingPorts {
+   public:
+    explicit Ports(MeshTransport& transport) : transport_(transport) {}
+
+    [[nodiscard]] Time now() const override { return clock_now(); }
+    std::uint64_t random() override {
+      std::random_device entropy;
+      return std::uniform_int_distribution<std::uint64_t>()(entropy);
+    }
+    void log(std::string line) override { log_line(transport_.self_.name(), line); }
+    void send(NodeId hop, FrameHeader header, std::string_view head, std::string_view rest) override {
+      transport_.mesh_.send(hop, header, [&](std::string& out) { out.append(head).append(rest); });
+    }
+    [[nodiscard]] ClusterVersion version() const override { return transport_.mesh_.version(); }
+    [[nodiscard]] bool connected(NodeId hop) const override { return transport_.mesh_.connected(hop); }
+    void keep_connected(NodeId hop) override { transport_.mesh_.keep_connected(hop); }
+    void hang_up(NodeId hop) override { transport_.mesh_.hang_up(hop); }
+    void refuse(Refusal cause) override { transport_.mesh_.refuse(cause); }
+    void deliver(NodeId far_end, std::string_view encoded) override { transport_.deliver(far_end, encoded); }
+    void deliver_beat(NodeId far_end) override { transport_.deliver(far_end, transport_.encoded_beat_); }
+    void disconnected(NodeId far_end) override { transport_.report_loss(far_end); }
+
+   private:
+    MeshTransport& transport_;
+  };
+
   static bool is_emulated(const Message& message) {
     return std::holds_alternative<Frames>(message) || std::holds_alternative<LinkBeat>(message);
   }
@@ -133,16 +161,15 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
   std::unique_ptr<Routing> make_routing(const Cluster& cluster, Connections connections) {
-    if (self_.role == Role::kGateway) return make_gateway_routing(*site_, mesh_);
+    if (self_.role == Role::kGateway) return make_gateway_routing(*site_, ports_);
     if (cluster.count(Role::kGateway) == 0) return std::make_unique<Routing>();
-    Routing::Ports ports{.mesh = mesh_,
-                         .beats = beats_,
-                         .deliver = [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
-                         .disconnected = [this](NodeId peer) { report_loss(peer); },
-                         .deliver_beat = [this](NodeId from) { deliver(from, encoded_beat_); }};
     if (self_.role == Role::kTor)
-      return make_host_routing(cluster, HostId(self_.index), connections, std::move(ports));
-    if (self_.role == Role::kSwitch) return make_switch_routing(*site_, std::move(ports));
+      return make_host_routing(*site_, HostId(self_.index), connections, gateways_for(cluster, connections),
+                               ports_);
+    if (self_.role == Role::kSwitch) {
+      return make_switch_routing(*site_, gateways_for(cluster, Connections::kOnlyControl),
+                                 gateways_for(cluster, Connections::kWithoutControl), ports_);
+    }
     return std::make_unique<Routing>();
   }
 
@@ -161,6 +188,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       case FrameKind::kPeerGone:
       case FrameKind::kHeartbeat:
       case FrameKind::kBeats:
+      case FrameKind::kWitness:
         if (!routing_->take(from, frame)) mesh_.refuse(Refusal::kForbidden);
         return;
       case FrameKind::kUsageRequest:
@@ -290,7 +318,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   std::unique_ptr<TlsContext> tls_;
   BulkQueue bulk_;
   Mesh mesh_;
-  BeatBundles beats_;
+  Ports ports_{*this};
   std::unique_ptr<Routing> routing_;
   // By host: whether its frames come over connections of their own. A spine only answers, so it knows.
   std::vector<bool> has_emulator_;

@@ -24,7 +24,7 @@ class Transport {
     std::function<void(NodeId from, const ProcessUsage& usage)> usage;
     // These two are of the process's other transport.
     std::function<NetCounters()> other_counters;
-    std::function<std::vector<SpineId>()> other_detours;
+    std::function<std::vector<SpineId>()> other_short_of_routes;
     // A process can now be reached. Frames may have been lost with no word of it, if it had been isolated.
     std::function<void(NodeId peer, bool was_isolated)> connected;
     std::function<void(NodeId from, std::string_view bytes)> keyring;
@@ -71,8 +71,8 @@ class Transport {
   // For a client: what kind of credential a replica has taken it for, once one has let it in.
   [[nodiscard]] virtual std::optional<Credential> kind_at_replicas() const = 0;
   virtual ProcessUsage usage() = 0;
-  // The switches that a host does not reach by its home gateway.
-  [[nodiscard]] virtual std::vector<SpineId> detours() const = 0;
+  // The switches to which a host has fewer routes than it should, through the fault of a gateway.
+  [[nodiscard]] virtual std::vector<SpineId> short_of_routes() const = 0;
 
   Handlers handlers;
 };
