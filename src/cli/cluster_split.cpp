@@ -56,7 +56,7 @@ class ClusterSplit : public Command {
     const std::size_t count = HELIO_TRY(write_shares(cluster));
     fmt::print("Wrote the shares of {} machines in {}\n", count, shares_folder(cluster).string());
     // No refusal: the edit may be what gets a cluster going again on the machines that it has left.
-    if (const Result<> safe = check_machine_losses(cluster, *cluster.site); !safe && !on_one_machine(cluster))
+    if (const Result<> safe = check_machine_losses(cluster); !safe && !on_one_machine(cluster))
       fmt::print(stderr, "note: {}\n", safe.error().message);
     if (const Result<> kept = check_budget(cluster.site->fabric, budget_of(cluster)); !kept)
       fmt::print(stderr, "note: {}\n", kept.error().message);

@@ -7,7 +7,7 @@ namespace heliostat {
 
 // Tries the loss of each machine in turn, against all that the cluster needs. Fails with the first loss that
 // it would not survive, and what would help. The voters are the controllers that are not spare.
-Result<> check_machine_losses(const Roster& roster, const Site& site);
+Result<> check_machine_losses(const Cluster& cluster);
 // The same for the majority of these voters alone.
 Result<> check_voters_apart(const Roster& roster, ReplicaSet voters);
 

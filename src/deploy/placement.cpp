@@ -260,8 +260,9 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
   }
   HELIO_TRY(number_ports(roster, options.first_port));
 
-  const Site site(fabric, layout_of(roster, fabric));
-  HELIO_TRY(check_machine_losses(roster, site));
+  Cluster planned{roster};
+  planned.site = std::make_shared<const Site>(fabric, layout_of(roster, fabric));
+  HELIO_TRY(check_machine_losses(planned));
   return roster;
 }
 

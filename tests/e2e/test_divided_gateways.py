@@ -1,6 +1,7 @@
 """Of four gateways, two carry only control and two only frames."""
 
 import os
+import re
 import signal
 import subprocess
 
@@ -40,3 +41,15 @@ def test_each_half_outlives_one_of_its_gateways(heliostat, binary, nodes, tmp_pa
     heliostat("schedule", "pin", 6, 0, 9)
     wait_until(lambda: pings("direct"))
     wait_until(lambda: pings("rotor"))
+
+
+@pytest.mark.parametrize("moved, beside, lost", [(1, 0, "control"), (3, 2, "emulated traffic")])
+def test_a_half_on_one_machine_is_noted(heliostat, tmp_path, moved, beside, lost):
+    (tmp_path / "hosts").write_text("\n".join(NAMES))
+    write_inputs(tmp_path, 1)
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--gateways", 4)
+    assert heliostat("cluster", "split").stderr == ""
+    file = tmp_path / "heliostat-cluster/cluster.toml"
+    host = re.search(f'"gateway:{beside}", (host = "[^"]*")', file.read_text())[1]
+    file.write_text(re.sub(f'("gateway:{moved}"),.*}}', rf"\1, {host}, port = 9000 }}", file.read_text()))
+    assert f"would leave no gateway for {lost}" in heliostat("cluster", "split").stderr
