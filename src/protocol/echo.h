@@ -14,9 +14,11 @@ struct Reach {
   Duration delay{};  // What those links, and the ones to a majority of the voters, would add to a retarget.
   std::uint8_t straggling_percent = 0;  // Of their answers, those that came late as if sent a second time.
   std::uint8_t resent_percent = 0;      // Of their round trips, those in which a kernel did send one twice.
+  Duration stalled{};                   // For how long the replica itself kept standing still in a second.
 
   [[nodiscard]] bool well_formed() const {
-    return delay >= 0s && delay <= 24h && straggling_percent <= 100 && resent_percent <= 100;
+    return delay >= 0s && delay <= 24h && straggling_percent <= 100 && resent_percent <= 100 &&
+           stalled >= 0s && stalled <= 24h;
   }
 };
 

@@ -31,6 +31,24 @@ TEST_F(StallWatchTest, ABusySwitchIsStalledAfterTwoSilentPeriodsAndUntilItIsHear
   EXPECT_FALSE(watch_.stalled(kWatched));
 }
 
+TEST_F(StallWatchTest, OneThatHasStalledIsSlowUntilItHasAnsweredPromptlyForASecond) {
+  const auto stays_idle = [&](Time& now, Duration span, bool answers) {
+    for (const Time end = now + span; now < end; now += 1ms) {
+      if (watch_.advance(now, kWatched, false).ask && answers) watch_.reset(kWatched);
+    }
+  };
+  Time now = stall(kWatched);
+  for (int again = 0; again < 5; ++again) {
+    watch_.reset(kWatched);
+    stays_idle(now, 700ms, true);
+    EXPECT_TRUE(watch_.slow(kWatched));
+    stays_idle(now, 30ms, false);
+  }
+  watch_.reset(kWatched);
+  stays_idle(now, 1001ms, true);
+  EXPECT_FALSE(watch_.slow(kWatched));
+}
+
 TEST_F(StallWatchTest, AnIdleSwitchIsNotAsked) {
   watch_.advance(kStart, kWatched, false);
   EXPECT_FALSE(watch_.advance(kStart + 1s, kWatched, false).ask);

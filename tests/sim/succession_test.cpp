@@ -1,5 +1,5 @@
 // A leader that is cut off from switches or collectors, while its followers are not.
-#include "sim/operating.h"
+#include "sim/carrying.h"
 
 namespace heliostat::operating {
 namespace {
@@ -63,6 +63,55 @@ TEST_F(Succeeding, TheLeadSettlesWhenEachMissesSomething) {
   const Token term = status_of(0).term;
   wait(10s);
   EXPECT_EQ(status_of(0).term, term);
+}
+
+// Stalls that are too short for an election.
+class SucceedingDespiteStalls : public Carrying {
+ protected:
+  SucceedingDespiteStalls() : Carrying(patient_fabric()) {}
+
+  static Fabric patient_fabric() {
+    Fabric fabric = two_of_each_kind();
+    fabric.consensus.replicas = 5;
+    fabric.consensus.election_timeout = 200ms;
+    fabric.consensus.quick_timeout_percent = 100;
+    return fabric;
+  }
+  void stall(int times, const std::function<std::vector<NodeId>()>& victims) {
+    for (int each = 0; each < times; ++each) {
+      const std::vector<NodeId> stalled = victims();
+      for (const NodeId id : stalled) simulator_.pause(id);
+      wait(30ms);
+      for (const NodeId id : stalled) simulator_.resume(id);
+      wait(33ms);
+    }
+  }
+};
+
+TEST_F(SucceedingDespiteStalls, ALeaderThatKeepsStallingHandsOverToOneThatDoesNot) {
+  const NodeId first = leader().first;
+  std::vector<NodeId> slow = replicas_;
+  std::erase(slow, replicas_[(first.index + 3) % 5]);
+  const Token term = leader().second.term;
+  stall(30, [&] { return slow; });
+  EXPECT_EQ(leader().first, replicas_[(first.index + 3) % 5]);
+  EXPECT_EQ(leader().second.term, term.next());
+}
+
+TEST_F(SucceedingDespiteStalls, AFewStallsOrThoseOfEveryReplicaMoveNothing) {
+  const Token term = leader().second.term;
+  stall(3, [&] { return std::vector{leader().first}; });
+  wait(2s);
+  stall(50, [&] { return replicas_; });
+  EXPECT_EQ(leader().second.term, term);
+}
+
+TEST_F(SucceedingDespiteStalls, StallsThatComeWithTheLeadSoonStopMovingIt) {
+  const auto whoever_leads = [&] { return std::vector{leader().first}; };
+  stall(40, whoever_leads);
+  const Token term = leader().second.term;
+  stall(150, whoever_leads);
+  EXPECT_EQ(leader().second.term, term);
 }
 
 class SucceedingAmongFourSwitches : public Succeeding {

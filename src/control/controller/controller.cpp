@@ -78,7 +78,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
         demand_(site, std::move(forecasts)),
         notices_(id, state_.notices(), demand_.forecasts(), date_),
         keyring_(site, boot),
-        revocations_(site, boot.cluster) {}
+        revocations_(site, boot.cluster),
+        succession_(site, id, boot) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -120,7 +121,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     turn_ = {now, &out};
     if (!leader_) publish(out);  // A follower writes and acknowledges before it applies.
     founding_.advance(now, raft_, out);
-    Time next = raft_.tick(now, *this);
+    Time next = succession_.note_turn(now);
+    next = std::min(next, raft_.tick(now, *this));
     if (leader_ && (!applied_.empty() || !leads())) publish(out);  // The commands, or the hand-over.
     tokens_.advance(raft_);
     revocations_.advance(now, state_.facts().keyring);
@@ -642,7 +644,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   WaitingRoom waiting_;
   TokenGuard tokens_;
   ResumeFinisher resume_;
-  Succession succession_{site_, id_};
+  Succession succession_;
   EventLog events_;
   StageTimes times_{site_.layout.hosts};
   Turn turn_;

@@ -13,6 +13,8 @@ constexpr Duration kSlowFor = 2s;
 // for both while the leader no longer does.
 constexpr int kVotersPatience = LinkGauge::kRounds - 2;
 constexpr std::size_t kQuestionsKept = 64;
+// In a second. A hand-over holds up needs for some milliseconds too, so less is not worth one.
+constexpr Duration kHarmlessStalls = 40ms;
 
 // Taking requests comes first, and hearing demand second.
 auto rank_of(Reach reach, std::size_t switches, Token term) {
@@ -31,14 +33,17 @@ bool is_cut_off(Reach one, Reach compared_to) {
 }  // namespace
 
 // A packet budget holds back a leader's busy connections, and not a follower's idle ones.
-Succession::Succession(const Site& site, ReplicaId self)
-    : switches_(site.fabric.demand_aware.spines),
+Succession::Succession(const Site& site, ReplicaId self, const Boot& boot)
+    : self_(self),
+      machines_(boot.replica_machines),
+      switches_(site.fabric.demand_aware.spines),
       round_(std::max(link_rounds::kLeastRound,
                       Pace(budget_of(site), site.fabric, Role::kController, Role::kSwitch).longest_gap())),
       margin_(link_rounds::kLeastMargin + 2 * write_gap(budget_of(site), site.fabric, Role::kController)),
       tolerance_(margin_ + link_rounds::kLeastMargin),
       too_slow_(std::max<Duration>({20ms, site.fabric.control.stuck_after / 2, 2 * margin_})),
-      gauge_(site, self) {}
+      gauge_(site, self),
+      stalls_(site.fabric.control.report_period) {}
 
 void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbox& out) {
   const bool from_replica = from.role == Role::kController && from.index < kMaxReplicas;
@@ -66,6 +71,7 @@ void Succession::try_links_for_leader(Time now, const Raft& raft, Outbox& out) {
 }
 
 void Succession::note(Time now, Reach reach) {
+  reach.stalled = stalls_.total();
   recent_.emplace_back(now, reach);
   while (recent_.front().first < now - kMemory) recent_.pop_front();
 }
@@ -74,9 +80,12 @@ std::optional<Reach> Succession::worst() const {
   if (gauge_.rounds() <= kVotersPatience || recent_.empty()) return std::nullopt;
   Reach worst = recent_.front().second;
   for (const Reach& reach : recent_ | std::views::values) {
-    worst = {std::min(worst.switches, reach.switches), std::min(worst.collectors, reach.collectors),
-             std::max(worst.delay, reach.delay), std::max(worst.straggling_percent, reach.straggling_percent),
-             std::max(worst.resent_percent, reach.resent_percent)};
+    worst = {std::min(worst.switches, reach.switches),
+             std::min(worst.collectors, reach.collectors),
+             std::max(worst.delay, reach.delay),
+             std::max(worst.straggling_percent, reach.straggling_percent),
+             std::max(worst.resent_percent, reach.resent_percent),
+             std::max(worst.stalled, reach.stalled)};
   }
   return worst;
 }
@@ -95,6 +104,7 @@ void Succession::take_office(Time now, Token term) {
   better_since_.clear();
   const Reach left_for = takes_over ? leaders_reach_ : Reach();
   inherited_delay_ = {left_for.delay, now};
+  inherited_stalls_ = {left_for.stalled, now};
   straggling_ = {{left_for.straggling_percent, now}};
   resending_ = {{left_for.resent_percent, now}};
   slow_since_ = kNever;
@@ -139,11 +149,14 @@ void Succession::judge_round(Time now) {
   if (late.any) compare_until_ = now + kMemory;
   if (late.news) hurry_until_ = now + link_rounds::kHurriedRounds * round_;
   own_ = gauge_.reach(now, LinkGauge::kRounds, tolerance_ + 2 * own_lag_);
+  own_.stalled = stalls_.total();
+  if (own_.stalled > kHarmlessStalls) compare_until_ = hurry_until_ = now + kMemory;
   note(now, own_);
   distance_ = gauge_.distance_to_switches();
   write_cycle_ = gauge_.write_cycle();
   slow_since_ = own_.delay > too_slow_ ? std::min(slow_since_, now) : kNever;
   inherited_delay_.compare(now, own_.delay);
+  inherited_stalls_.compare(now, own_.stalled);
   straggling_.inherited.compare(now, own_.straggling_percent);
   resending_.inherited.compare(now, own_.resent_percent);
 }
@@ -189,6 +202,16 @@ bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
          !is_slower(rival.delay, own.delay);
 }
 
+// Stalls that the last leader had too come with the work of leading. Those of a leader that shares its
+// machine with the voter would move with the lead.
+bool Succession::stalls_much_less(ReplicaId id, Reach own, Reach rival) const {
+  if (own.stalled <= 2 * std::max(rival.stalled, inherited_stalls_.figure) + kHarmlessStalls ||
+      rank_of(rival, switches_, term_) < rank_of(own, switches_, term_) || is_slower(rival.delay, own.delay))
+    return false;
+  const std::vector<std::string> machines = machines_();
+  return std::max(id, self_).value >= machines.size() || machines[id.value] != machines[self_.value];
+}
+
 // The voter's figures are later than those with which the leader asked, so they miss no fault that both
 // share.
 void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft) {
@@ -196,8 +219,17 @@ void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft
       std::ranges::find(asked_, answer.asked_at, [](const auto& each) { return each.first; });
   if (!answer.reach || question == asked_.end() || now < stays_until_) return;
   const Reach then = question->second;
-  const Reach own{std::max(then.switches, own_.switches), std::max(then.collectors, own_.collectors),
-                  std::min(then.delay, own_.delay), then.straggling_percent, then.resent_percent};
+  const Reach own{std::max(then.switches, own_.switches),
+                  std::max(then.collectors, own_.collectors),
+                  std::min(then.delay, own_.delay),
+                  then.straggling_percent,
+                  then.resent_percent,
+                  own_.stalled};
+  if (stalls_much_less(rival, own, *answer.reach)) {
+    return raft.step_aside_for(
+        rival,
+        fmt::format("this replica keeps stalling, for {:.0f} ms of the last second", in_ms(own.stalled)));
+  }
   const std::optional<Duration> proof = proof_needed(own, *answer.reach);
   if (!proof) better_since_.erase(rival);
   const bool proven = proof && now >= better_since_.try_emplace(rival, now).first->second + *proof;

@@ -1,10 +1,11 @@
-// Moves the lead to a replica whose links are clearly better.
+// Moves the lead to a replica whose links are clearly better, or that stalls much less.
 #pragma once
 
 #include <map>
 
 #include "control/consensus/raft.h"
 #include "control/controller/cluster/link_gauge.h"
+#include "control/controller/cluster/own_stalls.h"
 
 namespace heliostat {
 
@@ -12,14 +13,17 @@ namespace heliostat {
 // is late it has every voter do the same. The rule: it hands over to a voter whose worst of the last second
 // is clearly better than what the leader has now: it reaches more nodes, or much sooner, or loses fewer
 // packets. Losses show in the kernels' counts, and, if something on the way makes up for them, as stragglers.
+// A leader that keeps losing its processor compares itself in the same way, with voters on other machines.
 //
 // A node that is itself slow or down is so for every replica, and moves nothing. A replica that has given up
 // the lead takes its bad figures with it, so two never alternate. Only liveness rests on any of this, as a
 // leader may step down at any time.
 class Succession {
  public:
-  Succession(const Site& site, ReplicaId self);
+  Succession(const Site& site, ReplicaId self, const Boot& boot);
 
+  // For every replica, at the start of each tick. Returns when to call it next.
+  Time note_turn(Time now) { return stalls_.note_turn(now); }
   // For every replica. A leader may hand over.
   void take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbox& out);
   // Only for a leader. Returns when to call it next.
@@ -58,15 +62,19 @@ class Succession {
   // For how long the rival must stay so much better. Empty if it is not better.
   [[nodiscard]] std::optional<Duration> proof_needed(Reach own, Reach rival) const;
   bool proves_less_lossy(ReplicaId id, Reach own, Reach rival);
+  [[nodiscard]] bool stalls_much_less(ReplicaId id, Reach own, Reach rival) const;
   [[nodiscard]] bool is_slower(Duration one, Duration other) const;
   void weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft);
 
+  ReplicaId self_;
+  std::function<std::vector<std::string>()> machines_;  // As in Boot.
   std::size_t switches_;
   Duration round_;      // While some link has lately turned late.
   Duration margin_;     // A smaller gain is noise.
   Duration tolerance_;  // An answer that is later than that may have been sent twice.
   Duration too_slow_;   // For lasting_delay().
   LinkGauge gauge_;
+  OwnStalls stalls_;
   std::deque<std::pair<Time, Reach>> recent_;  // Its own, of the last second.
   Time leader_asked_at_ = kLongAgo;
   Reach leaders_reach_;  // In that question.
@@ -82,6 +90,7 @@ class Succession {
   LossEvidence straggling_;
   LossEvidence resending_;
   Inherited<Duration> inherited_delay_;
+  Inherited<Duration> inherited_stalls_;
   Time stays_until_ = kLongAgo;
   Time slow_since_ = kNever;
   Duration distance_{};

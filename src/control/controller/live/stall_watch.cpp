@@ -10,17 +10,27 @@ StallWatch::StallWatch(const Fabric& fabric)
       patience_(std::max(3 * ask_after_, fabric.control.stuck_after / 4)),
       room_(static_cast<std::int64_t>((fabric.demand_aware.spines + 2) / 4)),
       called_in_(fabric.spine_count()),
-      switches_(fabric.spine_count()) {}
+      switches_(fabric.spine_count()),
+      slow_until_(fabric.spine_count(), kLongAgo) {}
 
 StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool device_silent) {
   Silence& silence = switches_[spine];
   const bool called = std::exchange(called_in_[spine], roll_calls_) != roll_calls_;
-  if (!busy || silence.stalled) return {.ask = called};
+  if (silence.stalled && (device_silent || now >= silence.long_at)) slow_until_[spine] = now + kSlowFor;
+  if (now >= slow_until_[spine]) slow_until_[spine] = kLongAgo;
+  if (!(busy || slow(spine)) || silence.stalled) return {.ask = called};
   if (!device_silent) {
-    if (silence.ask_at == kNever) silence.ask_at = now + ask_after_;
+    const int haste = slow(spine) ? 3 : 1;
+    if (silence.ask_at == kNever)
+      silence.ask_at = now + std::chrono::ceil<std::chrono::microseconds>(ask_after_ / haste);
     if (now < silence.ask_at) return {.ask = called, .next = silence.ask_at};
     const bool ask = silence.overdue_at == kNever;
-    if (ask) silence.overdue_at = now + std::max(patience_, 2 * round_trip_);
+    if (ask) {
+      silence.overdue_at =
+          now + std::max<Duration>(std::chrono::ceil<std::chrono::microseconds>(patience_ / haste),
+                                   2 * round_trip_);
+      silence.long_at = now + std::max(patience_, 2 * round_trip_);
+    }
     if (now < silence.overdue_at) return {.ask = ask || called, .next = silence.overdue_at};
   }
   if (room_ <= 0 && silence.roll_call == 0) {
@@ -31,6 +41,7 @@ StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool de
   if (room_ <= 0 && !answered_) return {};
   --room_;
   silence.stalled = true;
+  if (device_silent || now >= silence.long_at) slow_until_[spine] = now + kSlowFor;
   return {.stalled = true};
 }
 

@@ -6,7 +6,12 @@
 namespace heliostat {
 
 // Finds the switches that have stopped answering in the middle of a move, long before `quiet_after` would.
-// An idle switch is never asked, and nor is a busy one that reports by itself.
+// An idle switch is not asked, and nor is a busy one that reports by itself.
+//
+// A switch that has stalled is likely to do so again, so it counts as slow until a second has passed without
+// a stall. The planner leaves it idle if it can, so a slow switch is watched as if it were busy. Otherwise it
+// would take needs to find out that it still stalls. Its moves also go elsewhere after a third of the usual
+// silence, though only a silence of the usual length keeps it slow.
 //
 // Silence is timed from a question, so a leader that was paused blames nobody. When over a quarter of the
 // switches are late, the delay may be in the network or the leader. So all are then asked, and the late ones
@@ -19,6 +24,8 @@ class StallWatch {
     Time next = kNever;
   };
 
+  static constexpr Duration kSlowFor = 1s;
+
   explicit StallWatch(const Fabric& fabric);
 
   // `busy` is whether the switch has been sent moves that it has not reported done. A switch that says that
@@ -30,11 +37,14 @@ class StallWatch {
   // Call when the switch is heard, or out of use anyway. Returns whether it had counted as stalled.
   bool reset(SpineId spine);
   [[nodiscard]] bool stalled(SpineId spine) const { return switches_[spine].stalled; }
+  // As of the last advance().
+  [[nodiscard]] bool slow(SpineId spine) const { return slow_until_[spine] != kLongAgo; }
 
  private:
   struct Silence {
     Time ask_at = kNever;
     Time overdue_at = kNever;
+    Time long_at = kNever;  // When a switch that is not slow would be overdue.
     bool stalled = false;
     std::uint64_t roll_call = 0;  // The one that it waits for.
   };
@@ -47,6 +57,7 @@ class StallWatch {
   bool answered_ = false;  // The last roll call.
   IdVector<SpineId, std::uint64_t> called_in_;
   IdVector<SpineId, Silence> switches_;
+  IdVector<SpineId, Time> slow_until_;
 };
 
 }  // namespace heliostat

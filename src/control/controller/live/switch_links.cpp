@@ -347,13 +347,15 @@ Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
     end_stall(spine);  // To leave room for another.
     return kNever;
   }
-  const StallWatch::Step step =
-      stalls_.advance(now, spine, link.status.settled < link.sent, link.status.device_silent);
+  const bool busy = link.status.settled < link.sent;
+  const bool was_slow = stalls_.slow(spine);
+  const StallWatch::Step step = stalls_.advance(now, spine, busy, link.status.device_silent);
   if (step.ask) out.send(node_of(spine), command_for(spine));
-  if (step.stalled) {
+  if (step.stalled && busy)
     out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));
-    if (planner_ != nullptr) planner_->observe(seen::Stalled{spine, true});
-  }
+  if (planner_ == nullptr) return step.next;
+  if (step.stalled) planner_->observe(seen::Stalled{spine, true});
+  if (stalls_.slow(spine) != was_slow) planner_->observe(seen::Slow{spine, !was_slow});
   return step.next;
 }
 
@@ -379,6 +381,7 @@ void SwitchLinks::feed(Time /*now*/, Planner* planner) {
   for (const SpineId spine : state_.wiring().spines()) {
     planner->observe(seen::Usable{spine, links_[spine].usable});
     planner->observe(seen::Stalled{spine, stalls_.stalled(spine)});
+    planner->observe(seen::Slow{spine, stalls_.slow(spine)});
     planner->observe(seen::Unreached{spine, links_[spine].unreached});
     for (const Circuit& circuit : links_[spine].status.stuck) planner->observe(seen::Stuck{circuit, true});
     tell_failed_fibres(spine, {});
