@@ -12,6 +12,7 @@ namespace heliostat {
 
 struct ClusterOption {
   std::string path = from_environment("HELIOSTAT_CLUSTER", "heliostat-cluster");
+  bool dials_any_host = true;  // If so, the command refuses a share that lists only its own ToR hosts.
 
   Option option() {
     return {"--cluster", &path,
@@ -25,6 +26,12 @@ struct ClusterOption {
   }
   [[nodiscard]] Result<Cluster> load() const {
     Cluster cluster = HELIO_TRY(load_cluster(path));
+    if (dials_any_host && cluster.unabridged_hosts) {
+      return bad_input(
+          "{}: this share lists only its own ToR hosts. Use a replica's share, or the folder that `cluster "
+          "init` wrote",
+          cluster.folder.string());
+    }
     if (!token_path_.empty()) cluster.token = HELIO_TRY(read_token_file(token_path_));
     return cluster;
   }

@@ -61,6 +61,7 @@ class ClusterServe : public Command {
     block_reload_signal();
     if (all_hosts_ && ready_port_)
       return bad_input("--ready-port speaks for one machine, so it excludes --all-hosts");
+    cluster_.dials_any_host = false;
     const Cluster cluster = HELIO_TRY(cluster_.load());
     SupervisorOptions options{
         .state_folder = data_.empty() ? default_state_folder(cluster) : std::filesystem::absolute(data_),

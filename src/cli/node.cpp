@@ -37,6 +37,7 @@ class RunNode : public Command {
   }
 
   Result<> run() override {
+    cluster_.dials_any_host = false;
     Cluster cluster = HELIO_TRY(cluster_.load());
     cluster.moves.emplace(cluster.folder / Cluster::kFileName);
     const NodeId id{kRole, static_cast<std::uint32_t>(index_)};

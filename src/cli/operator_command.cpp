@@ -15,6 +15,7 @@ OperatorCommand::OperatorCommand() {
 }
 
 Usage OperatorCommand::reading(Usage usage) {
+  cluster_.dials_any_host = false;
   usage.options.push_back(cluster_.option());
   usage.options.push_back(cluster_.token_option());
   usage.options.push_back({"--json", &json_, "Print JSON"});
@@ -31,7 +32,9 @@ Usage OperatorCommand::changing(Usage usage) {
        .target = &call_.request_id,
        .help = "Names the request, so that a repeat takes effect once only; without it, a random one",
        .range = {{1, CallOptions::kMostRequestId}}});
-  return reading(std::move(usage));
+  usage = reading(std::move(usage));
+  cluster_.dials_any_host = true;
+  return usage;
 }
 
 Usage OperatorCommand::forceable(Usage usage) {

@@ -80,6 +80,7 @@ class RecordCommand final : public OperatorCommand {
   }
 
   Result<> run() override {
+    cluster_.dials_any_host = true;
     const Cluster cluster = HELIO_TRY(cluster_.load());
     // The call waits out an election, and says why there is no leader.
     const OperatorReply led = HELIO_TRY(call_controller(cluster, ShowReservations{}, call_));

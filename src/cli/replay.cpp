@@ -27,6 +27,7 @@ class Replay : public Command {
     if (!host_.empty() && !experiment_.out.empty())
       return bad_input(
           "--out records a whole replay; with --host, record it with `heliostat cluster gather`");
+    cluster_.dials_any_host = host_.empty();
     const Cluster cluster = HELIO_TRY(cluster_.load());
     if (!cluster.emulates_equipment())
       return bad_input(

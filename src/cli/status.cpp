@@ -4,6 +4,7 @@
 #include "control/operator/views.h"
 #include "deploy/new_mark.h"
 #include "deploy/seen_log.h"
+#include "runtime/clients/cluster_survey.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/revocation_probe.h"
 #include "runtime/net/tls.h"
@@ -45,15 +46,12 @@ class Status final : public OperatorCommand {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    Survey survey = status_survey(all_nodes_of(cluster));
     // It fails at once if the folder's own credentials were revoked, and their files deleted.
-    Result<> asked = conduct(cluster, survey);
-    const bool shut_out = !asked || hides_a_replica(cluster, survey);
-    if (const auto member = shut_out ? as_member_to_read(cluster) : std::nullopt) {
-      survey = status_survey(all_nodes_of(cluster));
-      asked = conduct(*member, survey);
-    }
-    HELIO_TRY(asked);
+    Result<Survey> asked = survey_cluster(cluster);
+    const bool shut_out = !asked || hides_a_replica(cluster, *asked);
+    if (const auto member = shut_out ? as_member_to_read(cluster) : std::nullopt)
+      asked = survey_cluster(*member);
+    const Survey survey = HELIO_TRY(std::move(asked));
     const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.replica_machines());
     if (const auto& leader = status.at("leader"); !leader.is_null()) {
       unmark_new(cluster);

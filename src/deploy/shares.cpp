@@ -76,8 +76,16 @@ Result<> make_share_folder(const fs::path& path) {
   return {};
 }
 
+// Listing every host in every host's share would take space that grows with the square of their number.
+std::string abridged_roster(Roster without_hosts, std::span<const Member> hosts) {
+  std::vector<Member>& members = without_hosts.members;
+  members.insert(std::ranges::upper_bound(members, hosts.front().id, {}, &Member::id), hosts.begin(),
+                 hosts.end());
+  return roster_text(without_hosts);
+}
+
 Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names,
-                     std::string_view fabric) {
+                     std::string_view fabric, std::string_view roster) {
   const fs::path credentials = Cluster{.folder = folder}.credentials();
   for (const fs::path& made : {folder, credentials, folder / kFoundingFolderName})
     HELIO_TRY(make_share_folder(made));
@@ -95,7 +103,7 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
                               name == authority_file({}) ? kPublicFile : kPrivateFile));
   }
   HELIO_TRY(write_into_share(fabric, folder / Cluster::kFabricFileName, kPublicFile));
-  HELIO_TRY(copy_into_share(cluster.folder / Cluster::kFileName, folder / Cluster::kFileName, kPublicFile));
+  HELIO_TRY(write_into_share(roster, folder / Cluster::kFileName, kPublicFile));
   for (const std::string_view name : {kDevicesFileName, kTorsFileName, Cluster::kNewMarkName}) {
     if (may_exist(cluster.folder / name)) {
       HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
@@ -113,18 +121,31 @@ fs::path shares_folder(const Cluster& cluster) { return cluster.folder / "machin
 Result<std::size_t> write_shares(const Cluster& cluster) {
   HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, cluster.site->fabric, cluster.site->cabling));
   HELIO_TRY(load_tors(cluster.folder / kTorsFileName, *cluster.site));
-  std::map<std::string, FileNames> shares;
+  struct Share {
+    FileNames names;
+    std::vector<Member> members;
+  };
+  std::map<std::string, Share> shares;
   for (const Member& member : cluster.members) {
     const std::string& host = member.address.host;
     if (host.empty() || host.starts_with('.') || host.contains('/'))
       return bad_input("{} is on \"{}\", which is not a host name or address", member.id.name(), host);
     HELIO_TRY(require_keys(cluster, {&member.id, 1}));
-    add_credentials_of(cluster, member.id, shares[host]);
+    add_credentials_of(cluster, member.id, shares[host].names);
+    shares[host].members.push_back(member);
   }
   HELIO_TRY(make_share_folder(shares_folder(cluster)));
   const std::string fabric = HELIO_TRY(fabric_for_shares(cluster));
-  for (const auto& [host, names] : shares)
-    HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, names, fabric));
+  const std::string whole_roster = HELIO_TRY(read_whole_file(cluster.folder / Cluster::kFileName));
+  const auto is_host = [](const Member& member) { return member.id.role == Role::kTor; };
+  Roster without_hosts = static_cast<const Roster&>(cluster);
+  without_hosts.unabridged_hosts = cluster.count(Role::kTor);
+  std::erase_if(without_hosts.members, is_host);
+  for (const auto& [host, share] : shares) {
+    const bool abridged = cluster.has_many_boxes() && std::ranges::all_of(share.members, is_host);
+    HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, share.names, fabric,
+                          abridged ? abridged_roster(without_hosts, share.members) : whole_roster));
+  }
   return shares.size();
 }
 

@@ -22,9 +22,10 @@ constexpr std::uint64_t kinds_among() {
 }
 
 bool is_bulk_kind(std::size_t kind) {
-  constexpr std::uint64_t kBulk = kinds_among<Frames, LinkBeat, IngressRequest, IngressReply, OperatorRequest,
-                                              OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
-                                              NoticeSync, ReadDemand, DemandView, ReadCounters, CounterLog>();
+  constexpr std::uint64_t kBulk =
+      kinds_among<Frames, LinkBeat, IngressRequest, IngressReply, OperatorRequest, OperatorReply, ReadOptics,
+                  OpticsView, RecordRequest, Record, NoticeSync, ReadDemand, DemandView, ReadCounters,
+                  CounterLog, HostRecords>();
   return kind < std::variant_size_v<MessageBody> && ((kBulk >> kind) & 1U) != 0;
 }
 
@@ -45,7 +46,7 @@ bool may_send(Role role, const Message& message) {
       return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, SwitchRest, RaftMessage, OperatorReply,
                        NoticeSync, Echo>(message);
     case Role::kCollector:
-      return is_one_of<ReportsHeard, DemandUpdate, DemandView, Echo, RevocationsStored>(message);
+      return is_one_of<ReportsHeard, DemandUpdate, DemandView, HostRecords, Echo, RevocationsStored>(message);
     case Role::kSwitch:
       return is_one_of<Downlink, Frames, LinkBeat, SwitchStatus, OpticsView, Echo, RevocationsStored>(
           message);

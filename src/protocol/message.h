@@ -33,7 +33,7 @@ using MessageBody =
                  SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
                  ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames,
                  DeviceFault, PortFault, Echo, ReadDemand, DemandView, ReadCounters, CounterLog,
-                 RevocationsStored, SwitchRest, LinkBeat>;
+                 RevocationsStored, SwitchRest, LinkBeat, HostRecords>;
 
 template <class T>
 concept MessageKind = kIsAlternative<T, MessageBody>;

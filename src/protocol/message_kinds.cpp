@@ -43,5 +43,6 @@ template Message::Message(CounterLog&&);
 template Message::Message(RevocationsStored&&);
 template Message::Message(SwitchRest&&);
 template Message::Message(LinkBeat&&);
+template Message::Message(HostRecords&&);
 
 }  // namespace heliostat

@@ -182,6 +182,7 @@ struct RecordRequest {
   // The runtime then answers for the fabric file as it is now: with only its Record::joint, or with a fault
   // if the process could not rejoin with it.
   bool next_start = false;
+  bool of_hosts = false;  // A collector then answers with HostRecords.
 };
 
 // One consistent snapshot.
@@ -226,6 +227,15 @@ struct Record {
   std::optional<JointSettings> joint;           // And this.
   std::optional<Release> release;               // And this, for a client.
   std::optional<PairNotes> pairs;               // From a live host or switch that emulates traffic.
+};
+
+// Collector to client: the records of the hosts that report to it, as far as they have answered in time.
+struct HostRecords {
+  struct Entry {
+    HostId host;
+    Record record;
+  };
+  std::vector<Entry> hosts;
 };
 
 }  // namespace heliostat

@@ -281,9 +281,10 @@ void Runtime::send(Envelope& envelope) {
   const auto complete = [&](auto& answer) {
     answer.on_its_machine = controllers_here_;
     answer.joint = joint_;
-    if (envelope.peer.role == Role::kClient) answer.release = own_release(transport_->version());
-    if (token_files_ && envelope.peer.role == Role::kClient)
-      answer.ignored_token_files = token_files_->ignored(clock_now());
+    // A collector asks on behalf of a client.
+    if (envelope.peer.role != Role::kClient && envelope.peer.role != Role::kCollector) return;
+    answer.release = own_release(transport_->version());
+    if (token_files_) answer.ignored_token_files = token_files_->ignored(clock_now());
   };
   if (auto* record = std::get_if<Record>(&envelope.message)) complete(*record);
   if (auto* reply = std::get_if<OperatorReply>(&envelope.message); reply != nullptr && reply->status)

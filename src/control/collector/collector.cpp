@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/overloaded.h"
+#include "control/collector/host_survey.h"
 #include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
 #include "protocol/held_keyring.h"
@@ -44,7 +45,11 @@ class Collector final : public Node {
                    [&](DemandInterest& interest) { take_interest(now, from, interest); },
                    [&](ReadDemand&) { out.send(from, fresh_rows(now)); },
                    [&](Echo& echo) { out.send(from, echo.answer()); },
-                   [&](RecordRequest&) {
+                   [&](Record& record) {
+                     if (from.role == Role::kTor) survey_.take(HostId(from.index), std::move(record));
+                   },
+                   [&](RecordRequest& request) {
+                     if (request.of_hosts) return survey_.wanted_by(from);
                      out.send(from, Record{.incarnation = boot_,
                                            .as_of = now,
                                            .ready = !cut_off(now, false),
@@ -65,7 +70,8 @@ class Collector final : public Node {
     std::erase_if(feeds_, [&](const auto& entry) {
       return now > entry.second.asked_at + kHeartbeatsOfInterest * control_.heartbeat();
     });
-    Time next = kNever;
+    if (survey_.is_due(now)) survey_.begin(now, served_hosts(now), out);
+    Time next = survey_.advance(now, out);
     for (auto& [replica, feed] : feeds_) {
       UpdatePace& pace = paces_[replica];
       if (now >= std::max(feed.due(), pace.due())) {
@@ -335,6 +341,13 @@ class Collector final : public Node {
     return HostAge{id, hosts_[id].stamp, now - oldest, hosts_[id].progress, hosts_[id].overflow};
   }
 
+  [[nodiscard]] std::vector<HostId> served_hosts(Time now) const {
+    std::vector<HostId> served;
+    std::ranges::copy_if(hosts_.ids(), std::back_inserter(served),
+                         [&](HostId host) { return is_fresh(now, rows_[site_.layout.first_tor(host)]); });
+    return served;
+  }
+
   [[nodiscard]] DemandView fresh_rows(Time now) const {
     DemandView view;
     for (const TorId tor : rows_.ids()) {
@@ -359,6 +372,7 @@ class Collector final : public Node {
   // updates for repeats, and a later one for the next, and so keep old rows.
   std::map<NodeId, std::uint64_t> updates_sent_;
   std::map<NodeId, UpdatePace> paces_;
+  HostSurvey survey_;
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
   bool exact_ = false;  // These two are as in DemandInterest.

@@ -42,6 +42,14 @@ void Survey::explain_silence(const std::function<std::string(NodeId)>& trouble_w
   for (auto& [node, why] : silent_) why = trouble_with(node);
 }
 
+void Survey::add_outcome(NodeId node, std::optional<Message> answer) {
+  if (answer) {
+    answers_.emplace(node, *std::move(answer));
+  } else {
+    silent_.emplace(node, "no collector hears it");
+  }
+}
+
 std::vector<NodeId> Survey::silent() const {
   const auto nodes = std::views::keys(silent_);
   return {nodes.begin(), nodes.end()};

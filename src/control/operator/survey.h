@@ -48,6 +48,8 @@ class Survey : public Node {
   void explain_silence(const std::function<std::string(NodeId)>& trouble_with, OtherVersion other_version);
   // A silent node that has shown that it runs, by refusing the handshake.
   void note_running(NodeId node) { running_.insert(node); }
+  // Once it has finished: the answer, or the silence, of a node that was asked in some other way.
+  void add_outcome(NodeId node, std::optional<Message> answer);
   [[nodiscard]] bool was_turned_away_by(NodeId node) const { return running_.contains(node); }
   [[nodiscard]] const OtherVersion& other_version() const { return other_version_; }
   [[nodiscard]] std::vector<NodeId> silent() const;

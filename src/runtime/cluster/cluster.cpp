@@ -50,7 +50,7 @@ Member read_member(const TomlValue& entry) {
   return member;
 }
 
-std::vector<Member> read_members(const TomlValue& list) {
+std::vector<Member> read_members(const TomlValue& list, std::optional<std::size_t> unabridged_hosts) {
   std::vector<Member> members;
   std::set<NodeId> ids;
   std::set<Address> addresses;
@@ -64,6 +64,10 @@ std::vector<Member> read_members(const TomlValue& list) {
     }
   }
   for (const NodeId id : ids) {
+    if (id.role == Role::kTor && unabridged_hosts) {
+      if (id.index >= *unabridged_hosts) list.reject(fmt::format("{} is beyond tor_hosts", id.name()));
+      continue;
+    }
     const NodeId before{id.role, id.index - 1};
     const bool first_switch = id.role == Role::kSwitch && id == *ids.lower_bound({Role::kSwitch, 0});
     if (id.index > 0 && !first_switch && !ids.contains(before))
@@ -80,7 +84,8 @@ void read_roster(const TomlValue& root, Roster& roster) {
   root["local_sockets"].read(roster.local_sockets);
   root["control_only"].read(roster.control_only);
   root["packet_budget"].read(roster.packet_budget, 0, kMaxPacketBudget);
-  roster.members = read_members(root["nodes"].required());
+  if (root["tor_hosts"].present()) root["tor_hosts"].read(roster.unabridged_hosts.emplace(), 1, kMaxTors);
+  roster.members = read_members(root["nodes"].required(), roster.unabridged_hosts);
 }
 
 std::size_t first_switch(const Roster& roster, const Fabric& fabric) {
@@ -111,21 +116,6 @@ void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& l
   require(Role::kGateway, 0, fabric.tors);
 }
 
-std::string roster_text(const Roster& roster) {
-  std::string text = fmt::format("version = {}\n", kClusterFileVersion);
-  if (!roster.listen.empty()) text += fmt::format("listen = \"{}\"\n", roster.listen);
-  if (roster.control_only) text += "control_only = true\n";
-  text += fmt::format("packet_budget = {}\nlocal_sockets = {}\nnodes = [\n", roster.packet_budget,
-                      roster.local_sockets);
-  for (const Member& member : roster.members) {
-    text += fmt::format(R"(  {{ name = "{}", host = "{}", port = {})", member.id.name(), member.address.host,
-                        member.address.port);
-    if (member.http_port != 0) text += fmt::format(", http_port = {}", member.http_port);
-    text += member.spare ? ", spare = true },\n" : " },\n";
-  }
-  return text + "]\n";
-}
-
 // A link counts even if it leads nowhere.
 bool is_taken(const fs::path& path) {
   std::error_code ignored;
@@ -149,6 +139,22 @@ Result<> refuse_what_is_in_the_way(const fs::path& folder, const Fabric& fabric,
 
 }  // namespace
 
+std::string roster_text(const Roster& roster) {
+  std::string text = fmt::format("version = {}\n", kClusterFileVersion);
+  if (!roster.listen.empty()) text += fmt::format("listen = \"{}\"\n", roster.listen);
+  if (roster.control_only) text += "control_only = true\n";
+  if (roster.unabridged_hosts) text += fmt::format("tor_hosts = {}\n", *roster.unabridged_hosts);
+  text += fmt::format("packet_budget = {}\nlocal_sockets = {}\nnodes = [\n", roster.packet_budget,
+                      roster.local_sockets);
+  for (const Member& member : roster.members) {
+    text += fmt::format(R"(  {{ name = "{}", host = "{}", port = {})", member.id.name(), member.address.host,
+                        member.address.port);
+    if (member.http_port != 0) text += fmt::format(", http_port = {}", member.http_port);
+    text += member.spare ? ", spare = true },\n" : " },\n";
+  }
+  return text + "]\n";
+}
+
 Layout layout_of(const Roster& roster, const Fabric& fabric) {
   return {fabric.tors, roster.count(Role::kTor), roster.count(Role::kCollector), first_switch(roster, fabric),
           fabric.packet.exists() && roster.count(Role::kSwitch) < fabric.switch_count()};
@@ -160,6 +166,7 @@ const Member* Roster::find(NodeId id) const {
 }
 
 std::size_t Roster::count(Role role) const {
+  if (role == Role::kTor && unabridged_hosts) return *unabridged_hosts;
   return std::ranges::equal_range(members, role, {}, [](const Member& member) { return member.id.role; })
       .size();
 }
@@ -210,6 +217,12 @@ std::vector<std::string> Roster::replica_machines() const {
   return machines;
 }
 
+// The emulator of a host answers for it on a thread of its own, which no collector reaches.
+bool Cluster::has_many_boxes() const {
+  constexpr std::size_t kMostListedEverywhere = 1024;
+  return unabridged_hosts || (count(Role::kTor) > kMostListedEverywhere && !site->layout.emulated());
+}
+
 Address Cluster::present_address(NodeId id) const {
   return (moves ? moves->find(id) : std::nullopt).value_or(find(id)->address);
 }
@@ -223,7 +236,9 @@ std::vector<std::string> Cluster::present_replica_machines() const {
 
 Result<> Roster::check_if_process(std::string_view name) const {
   const std::optional<NodeId> id = parse_node_name(name);
-  return id && find(*id) == nullptr ? bad_input("the cluster file has no {}", name) : Result<>();
+  const bool is_unlisted_host = id && id->role == Role::kTor && id->index < count(Role::kTor);
+  return id && find(*id) == nullptr && !is_unlisted_host ? bad_input("the cluster file has no {}", name)
+                                                         : Result<>();
 }
 
 Result<Roster> load_roster(const fs::path& path) {

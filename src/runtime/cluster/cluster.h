@@ -29,6 +29,8 @@ struct Roster {
   bool control_only = false;
   std::vector<Member> members;  // In order of id. Each role's indexes count from 0 without a gap,
                                 // but switches may start at the first demand-aware spine.
+  // How many ToR hosts there are, if `members` has only one machine's. Hosts never dial each other.
+  std::optional<std::size_t> unabridged_hosts;
 
   // Null if there is none, as for any client.
   [[nodiscard]] const Member* find(NodeId id) const;
@@ -70,6 +72,8 @@ struct Cluster : Roster {
   [[nodiscard]] std::vector<std::string> present_replica_machines() const;
   // Whether the ToRs and devices that no file lists are emulated, so that it can take a trace.
   [[nodiscard]] bool emulates_equipment() const { return control_only || site->layout.emulated(); }
+  // Whether it has too many ToR hosts for every share to list them, or for `status` to dial them.
+  [[nodiscard]] bool has_many_boxes() const;
   [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
 };
 
@@ -80,6 +84,7 @@ inline std::string file_stem(NodeId id) { return fmt::format("{}-{}", name_of(id
 Result<Cluster> load_cluster(const std::filesystem::path& path);
 // The text of a cluster file, not checked against any fabric. `name` stands for the file in errors.
 Result<Roster> parse_roster(std::string_view text, std::string name);
+std::string roster_text(const Roster& roster);
 Result<Roster> load_roster(const std::filesystem::path& path);
 bool cluster_exists(const std::filesystem::path& path);
 Result<std::filesystem::path> find_cluster_folder(const std::filesystem::path& path);

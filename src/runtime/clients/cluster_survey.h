@@ -1,0 +1,12 @@
+#pragma once
+
+#include "control/operator/survey.h"
+#include "runtime/cluster/cluster.h"
+
+namespace heliostat {
+
+// Conducts a status_survey() of all the cluster's processes. If it has many boxes, their records come through
+// the collectors, and only the hosts that those do not hear are dialled.
+Result<Survey> survey_cluster(const Cluster& cluster);
+
+}  // namespace heliostat
