@@ -27,11 +27,11 @@ The aim had been `Plan step(Time, const Claims&, const Observations&)`. Reading 
 - The planner's thread starts on a burst once 256 rows have come, while the leader is still reading the rest. With one call a turn, the rows would wait for the end of that turn, on the path of every retarget.
 - The leader reads progress between claims. `Executor` asks whether anything is left before it withdraws a schedule, and a pause must know at once that earlier moves may be in hand. A batch would need a second copy of those rules on the leader's side.
 
-The second reason goes once claims are one table with a version. `ClaimChange` then becomes that table, and `Progress` names the version that was planned. The first reason stays, so rows should keep their own call.
+The second reason went with the [table of claims](table-of-claims.md), which replaced `ClaimChange`. The first stays, so rows keep their own call.
 
 ## What still depends on order
 
-`RoomForDrains` must follow the `Drains` that it is about, `NewSchedule` must precede its targets, and `Peaks` the first row. The table of claims would end the first two.
+`RoomForDrains` must follow the `Drains` that it is about, `NewSchedule` must precede its targets, and `Peaks` the first row. The table of claims has since ended the first two.
 
 ## The check
 

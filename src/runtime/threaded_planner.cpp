@@ -33,16 +33,6 @@ constexpr std::size_t kBytesATor = 3072;
 // Building the next planner would get in the way of the one that has just started.
 constexpr Duration kNextBuiltAfter = 200ms;
 
-// How many changes count as left until the planner has read the claim, and can tell.
-std::size_t orders_in(const ClaimChange& change) {
-  if (const auto* pins = std::get_if<claimed::Pins>(&change)) return pins->pins.size();
-  if (const auto* target = std::get_if<claimed::Target>(&change)) return target->changes.size();
-  return std::holds_alternative<claimed::Paused>(change) || std::holds_alternative<claimed::Drains>(change) ||
-                 std::holds_alternative<claimed::Withdrawn>(change)
-             ? 1
-             : 0;
-}
-
 // A planner, its thread, and what passes between that and the caller's. Calls that Planner has too mean the
 // same.
 class PlannerThread {
@@ -87,15 +77,8 @@ class PlannerThread {
     });
   }
 
-  void claim(ClaimChange change) {
-    const std::size_t count = orders_in(change);
-    add_news([&] {
-      unread_orders_ += count;
-      news_.add([this, count, kept = std::move(change)](Planner& planner) mutable {
-        planner.claim(std::move(kept));
-        read_orders_ += count;
-      });
-    });
+  void claim(SharedClaims claims) {
+    add_news([&] { news_.add([kept = std::move(claims)](Planner& planner) { planner.claim(kept); }); });
   }
 
   void set_demand(Time now, std::span<const RowView> rows) {
@@ -122,10 +105,7 @@ class PlannerThread {
 
   [[nodiscard]] Progress progress() const {
     const std::lock_guard lock(mutex_);
-    Progress progress = progress_;
-    progress.target_left += unread_orders_ + stages_for_targets_;
-    progress.holds_earlier_moves |= unread_orders_ + stages_for_targets_ > 0;
-    return progress;
+    return progress_;
   }
 
   Plan plan(Time now) {
@@ -136,9 +116,9 @@ class PlannerThread {
         .overloaded = (overloaded_ && (asked_ || busy_ || news_.rows() > 0)) || keeps_rows_waiting(now)};
     const bool first = !std::exchange(informed_, true);
     if (!stages_.empty()) {
-      plan = std::move(stages_.front());
+      plan = std::move(stages_.front().plan);
+      progress_.carried = stages_.front().carried;
       stages_.pop_front();
-      stages_for_targets_ -= std::min<std::size_t>(stages_for_targets_, 1);
       plan.more_ready = !stages_.empty();
       plan.next = plan.more_ready || asked_ || busy_ ? now : next_;
       if (stages_.size() + 1 < kMostStagesAhead) return plan;
@@ -154,6 +134,11 @@ class PlannerThread {
   }
 
  private:
+  struct ReadyStage {
+    Plan plan;
+    Carried carried;  // Once it has been returned.
+  };
+
   struct Question {
     TorId src;
     TorId dst;
@@ -207,20 +192,14 @@ class PlannerThread {
     if (too_much) const Interruption taken_in(*this);
   }
 
-  // Any stage that has not been returned yet may carry a change that the planner counts as done. Returns
-  // whether the caller should look at the progress.
+  // What the planner has carried counts only once the caller has had all stages so far. Returns whether the
+  // caller should look at the progress.
   bool take_progress() {
-    const bool had_targets = read_orders_ > 0 || progress_.target_left > 0 || progress_.holds_earlier_moves;
-    const Rests rests = progress_.rests;
-    progress_ = planner_->progress();
-    if (!had_targets) {
-      progress_.target_left = 0;
-      progress_.holds_earlier_moves = false;
-      return progress_.rests != rests;
-    }
-    unread_orders_ -= std::exchange(read_orders_, 0);
-    stages_for_targets_ = stages_.size();
-    return true;
+    Progress progress = planner_->progress();
+    if (!stages_.empty()) stages_.back().carried = std::exchange(progress.carried, progress_.carried);
+    const bool is_news = progress.carried != progress_.carried || progress.rests != progress_.rests;
+    progress_ = std::move(progress);
+    return is_news;
   }
 
   [[nodiscard]] bool started_or_stopping() const { return started_at_ != kNever || stopping_; }
@@ -286,7 +265,7 @@ class PlannerThread {
       turn_began_ = kNever;
       const Time next = next_ = plan.next;
       if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
-      if (active) stages_.push_back(std::move(plan));
+      if (active) stages_.push_back({std::move(plan)});
       const bool has_progress = take_progress();
       lock.unlock();
       changed_.notify_all();
@@ -300,7 +279,6 @@ class PlannerThread {
   const std::function<void()> wake_;
   PreparedPlanner prepared_;  // Not freed by the other thread, whose core a successor needs just then.
   std::unique_ptr<Planner> planner_;       // The other thread's while `busy_`, and else guarded as below.
-  std::size_t read_orders_ = 0;            // Likewise.
   PlannerNews taken_;                      // Likewise.
   std::shared_ptr<Question> question_;     // The caller's thread only.
   std::atomic<Time> turn_began_ = kNever;  // While the other thread takes in news and plans.
@@ -317,9 +295,7 @@ class PlannerThread {
   std::atomic<bool> asked_ = false;  // May be peeked at without the mutex.
   bool busy_ = true;
   bool stopping_ = false;
-  std::deque<Plan> stages_;
-  std::size_t unread_orders_ = 0;
-  std::size_t stages_for_targets_ = 0;
+  std::deque<ReadyStage> stages_;
   Progress progress_{.held = std::make_shared<const std::vector<HeldChange>>()};
   std::jthread thread_;
 };
@@ -352,7 +328,7 @@ class ThreadedPlanner final : public Planner {
 
   void set_demand(Time now, std::span<const RowView> rows) override { thread_->set_demand(now, rows); }
   void observe(Observation observation) override { thread_->observe(std::move(observation)); }
-  void claim(ClaimChange change) override { thread_->claim(std::move(change)); }
+  void claim(SharedClaims claims) override { thread_->claim(std::move(claims)); }
   [[nodiscard]] Progress progress() const override { return thread_->progress(); }
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
     return thread_->explain(now, src, dst);

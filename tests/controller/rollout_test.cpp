@@ -25,24 +25,24 @@ class PlannedAhead final : public Planner {
     if (const auto* lit = std::get_if<seen::Lit>(&observation))
       told_lit.insert(lit->circuits.begin(), lit->circuits.end());
   }
-  void claim(ClaimChange change) override {
-    if (const auto* pause = std::get_if<claimed::Paused>(&change)) paused_ = pause->paused;
-    const auto* target = std::get_if<claimed::Target>(&change);
-    EXPECT_TRUE(target == nullptr || target->changes.empty() || paused_)
-        << "a step reached the planner ahead of its pause";
+  void claim(SharedClaims claims) override {
+    EXPECT_TRUE(claims->steps.empty() || claims->paused) << "a step reached the planner ahead of its pause";
+    version_ = claims->version;
   }
   [[nodiscard]] Progress progress() const override {
-    return {left, returned_ < stages_, std::make_shared<std::vector<HeldChange>>()};
+    return {{returned_ < stages_ ? 0 : version_, left, steps_left},
+            std::make_shared<std::vector<HeldChange>>()};
   }
   [[nodiscard]] Explanation explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
 
   std::set<Circuit> told_lit;
   std::size_t left = 0;
+  std::size_t steps_left = 0;
 
  private:
   int stages_;
   int returned_ = 0;
-  bool paused_ = false;
+  std::uint64_t version_ = 0;
 };
 
 class RolloutTest : public testing::Test, public Proposer {
@@ -117,6 +117,7 @@ TEST_F(RolloutTest, BesideAWaitingPinTheTargetIsOpenWhileThePlannerHasMoreLeftTh
   planners_ = [&](const Fabric&, const Wiring&, Time) {
     auto made = std::make_unique<PlannedAhead>(0);
     made->left = 2;
+    made->steps_left = 1;
     planner = made.get();
     return made;
   };
@@ -124,6 +125,7 @@ TEST_F(RolloutTest, BesideAWaitingPinTheTargetIsOpenWhileThePlannerHasMoreLeftTh
   rollout_.advance(now);
   EXPECT_FALSE(reached_);
   planner->left = 1;
+  planner->steps_left = 0;
   rollout_.advance(now + 1s);
   EXPECT_TRUE(reached_);
 }

@@ -42,6 +42,16 @@ class ThreadedPlannerTest : public testing::Test {
     }
   }
 
+  void give_claims() {
+    ++claims_.version;
+    claims_.at = clock_now();
+    planner_->claim(std::make_shared<const Claims>(claims_));
+  }
+  void carry_out_claims() {
+    give_claims();
+    plan_until([&] { return planner_->progress().carried == Carried{.version = claims_.version}; });
+  }
+
   [[nodiscard]] std::size_t ring_circuits(std::size_t step) const {
     return static_cast<std::size_t>(std::ranges::count_if(wiring_.circuits(), [&](const Circuit& circuit) {
       return circuit.dst == TorId((circuit.src.value + step) % kTors);
@@ -50,6 +60,7 @@ class ThreadedPlannerTest : public testing::Test {
 
   const Fabric fabric_ = small_stages();
   Wiring wiring_{fabric_};
+  Claims claims_;
   std::counting_semaphore<> woken_{0};
   const PlannerMaker planners_ =
       planners_on_own_threads(fabric_, [this, caller = std::this_thread::get_id()] {
@@ -156,12 +167,12 @@ TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturn
   const SpineId spine(fabric_.spine_count() - 1);
   for (std::size_t step = 1; step <= 20; ++step) {
     demand_ring(step);
-    std::vector<Change> target;
+    std::vector<StepClaim> target;
     target.reserve(kTors);
     for (std::size_t src = 0; src < kTors; ++src)
-      target.push_back({spine, TorId(src), TorId((src + 100 + step) % kTors)});
-    planner_->claim(claimed::Target{clock_now(), target});
-    plan_until([&] { return planner_->progress().target_left == 0; });
+      target.push_back({{spine, TorId(src), TorId((src + 100 + step) % kTors)}, (step * kTors) + src});
+    claims_.steps = {std::make_shared<const std::vector<StepClaim>>(target)};
+    carry_out_claims();
     ASSERT_EQ(ring_circuits(100 + step), kTors);
   }
 }
@@ -169,14 +180,15 @@ TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturn
 TEST_F(ThreadedPlannerTest, NoStageFollowsOnceTheMovesBeforeAPauseHaveBeenReturned) {
   for (std::size_t step = 1; step <= 20; ++step) {
     demand_ring(step);
-    planner_->claim(claimed::Paused{false});
+    claims_.paused = false;
+    give_claims();
     plan_until([&] { return ring_circuits(step) > 0; });
-    planner_->claim(claimed::Paused{true});
-    plan_until([&] { return !planner_->progress().holds_earlier_moves; });
+    claims_.paused = true;
+    carry_out_claims();
     const std::vector<Circuit> at_pause = wiring_.circuits();
     demand_ring(step + 100);
-    planner_->claim(claimed::Pins{clock_now(), {at_pause.front()}});
-    plan_until([&] { return !planner_->progress().holds_earlier_moves; });
+    claims_.locks = std::make_shared<const Locks>(Locks{{at_pause.front()}});
+    carry_out_claims();
     ASSERT_EQ(wiring_.circuits(), at_pause);
   }
 }
@@ -196,9 +208,9 @@ TEST_F(ThreadedPlannerTest, TheNextOneInheritsTheWiringAndPlansNothingUntilItIsA
   for (std::size_t rows = 0; rows < 1000; rows += kTors) demand_ring(2);
   while (!planner_->can_explain(clock_now(), TorId(0), TorId(2))) woken_.acquire();
   demand_ring(1);
-  planner_->claim(
-      claimed::Target{clock_now(), {Change{SpineId(fabric_.spine_count() - 1), TorId(0), TorId(5)}}});
-  plan_until([&] { return planner_->progress().target_left == 0; });
+  const StepClaim step{{SpineId(fabric_.spine_count() - 1), TorId(0), TorId(5)}, 1};
+  claims_.steps = {std::make_shared<const std::vector<StepClaim>>(1, step)};
+  carry_out_claims();
   EXPECT_EQ(ring_circuits(2), 0);
   EXPECT_EQ(ring_circuits(1), 2 * kTors);
 }

@@ -342,12 +342,12 @@ TEST(Adaptive, GoesAroundAStuckCircuit) {
 
 TEST(Adaptive, CatchesUpAfterAPause) {
   Rig rig(fabric_of(4, 1));
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   rig.demand(0, 1, kBusy);
   rig.run(50ms);
   EXPECT_EQ(rig.changes(), 0);
   EXPECT_THAT(rig.explain(0, 1), HasSubstr("paused"));
-  rig.planner().claim(claimed::Paused{false});
+  rig.pause(false);
   rig.run(100us);
   EXPECT_TRUE(rig.has({0, 0, 1}));
 }

@@ -113,14 +113,14 @@ TEST_F(BurstTest, ANewLeaderMovesNothing) {
 
 TEST_F(BurstTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
   const std::size_t stages_before = rig_.stages().size();
-  rig_.planner().claim(claimed::Paused{true});
+  rig_.pause();
   rig_.report(rings({7, 8, 9}));
   rig_.run(100ms);
   ASSERT_EQ(rig_.stages().size(), stages_before);
 
   rig_.planner().observe(seen::Stale{TorId(50), true});
   rig_.planner().observe(seen::Usable{rig_.spine(0), false});
-  rig_.planner().claim(claimed::Paused{false});
+  rig_.pause(false);
   rig_.report(rings({10, 11, 12}));
   rig_.run(100ms);
   EXPECT_EQ(rig_.circuits(0, 10), 1);

@@ -5,9 +5,7 @@
 namespace heliostat {
 namespace {
 
-void drain(Rig& rig, std::vector<Drain> parts) {
-  rig.planner().claim(claimed::Drains{rig.now(), {std::move(parts)}});
-}
+void drain(Rig& rig, std::vector<Drain> parts) { rig.drain({std::move(parts)}); }
 
 TEST(DrainedPorts, ThePairGetsAnotherCircuitBeforeItLosesTheOld) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}});
@@ -190,7 +188,7 @@ TEST(RestartRoom, IsFoundAnewOnceRotorsHaveDiedOrBeenDrained) {
       return rig.planner().progress().sparing.asked_at == asked_at &&
              rig.planner().progress().sparing.senders == 0;
     };
-    rig.planner().claim(claimed::Restart{asked_at, rig.spine(0)});
+    rig.restart(rig.spine(0));
     rig.run(300ms);
     ASSERT_TRUE(approved());
     if (dies) rig.planner().observe(seen::Faults{rig.dead_spines({0, 1})});
@@ -256,7 +254,7 @@ TEST(DrainedPorts, NorDoesItUnderAnyOtherPolicyOrRollout) {
 
 TEST(DrainedPorts, TheyEmptyWhilePlanningIsPaused) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}, {1, 2, 3}});
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   rig.demand(0, 1, gbps(90));
   drain(rig, {{.spine = rig.spine(0)}});
   rig.run(100ms);

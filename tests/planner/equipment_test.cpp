@@ -110,10 +110,9 @@ TEST(Duplex, TrafficEitherWayHoldsADrainOrATarget) {
   for (const auto& [src, dst] : {std::pair{0, 1}, {1, 0}}) {
     for (const bool drains : {false, true}) {
       Rig rig(with_no_other_way(duplex_of(4, 1)), {{0, 0, 1}});
-      rig.planner().claim(claimed::Paused{true});
+      rig.pause();
       rig.demand(src, dst, gbps(99));
-      drains ? rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}})
-             : rig.target({{0, 0, 2}});
+      drains ? rig.drain({{{.spine = rig.spine(0)}}}) : rig.target({{0, 0, 2}});
       rig.run(200ms);
       EXPECT_EQ(rig.changes(), 0);
       EXPECT_EQ(rig.planner().progress().held->at(0).wait, Wait::kNoRoom);
@@ -160,7 +159,7 @@ TEST(Duplex, TargetsEndAsIfAppliedInOrder) {
       rig.run(random.between(0us, 300us));
     }
     rig.run(300ms);
-    ASSERT_EQ(rig.planner().progress().target_left, 0);
+    ASSERT_EQ(rig.planner().progress().carried.changes_left, 0);
     ASSERT_EQ(rig.wiring(), expected) << "round " << round;
   }
 }
@@ -298,9 +297,9 @@ TEST(OneCommandAtATime, APauseLeavesNoMoveBehind) {
   Rig rig(with_slow_devices(fabric_of(8, 2)));
   rig.demand(0, 1, gbps(90));
   rig.run(100us);
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   rig.run(100us);
-  EXPECT_FALSE(rig.planner().progress().holds_earlier_moves);
+  EXPECT_EQ(rig.planner().progress().carried.version, 1);
   EXPECT_EQ(rig.connections(), 1);
 }
 
@@ -359,7 +358,7 @@ TEST_F(OneFibre, ATargetTakesItFromThePolicyButNotFromAPin) {
 }
 
 TEST_F(OneFibre, WhilePausedATargetTakesItOnlyFromACircuitThatMustGoAnyway) {
-  rig_.planner().claim(claimed::Paused{true});
+  rig_.pause();
   rig_.target({other_});
   rig_.run(100ms);
   EXPECT_EQ(rig_.planner().progress().held->at(0).darkens, rig_.circuit({0, 0, 1}));
@@ -431,9 +430,9 @@ class AnyEquipment : public testing::TestWithParam<std::tuple<Equipment, Policy>
       if (random.chance(0.1))
         planner.observe(seen::FailedPort{any.spine, {any.src, random.chance(0.5)}, flag});
       if (random.chance(0.1)) planner.observe(seen::DarkFibres{rig.cabling().bundle(any), flag ? 1U : 0U});
-      if (random.chance(0.1)) planner.claim(claimed::Paused{flag});
+      if (random.chance(0.1)) rig.pause(flag);
       if (random.chance(0.3)) planner.observe(seen::Expected{{Expectation{any.src, any.dst, 1, 90}}});
-      if (random.chance(0.02)) planner.claim(claimed::Drains{rig.now(), {{{any.spine, any.src}}}});
+      if (random.chance(0.02)) rig.drain({{{any.spine, any.src}}});
       if (random.chance(0.1)) rig.pin({link, any_link(random, rig.fabric())});
       if (random.chance(0.1)) rig.target({link});
       if (random.chance(0.01)) rig.fail_over();

@@ -43,7 +43,7 @@ TEST_P(FailedPort, APinnedCircuitStaysButCountsForNothing) {
 }
 
 TEST_P(FailedPort, NothingMovesWhilePlanningIsPaused) {
-  rig_.planner().claim(claimed::Paused{true});
+  rig_.pause();
   set_failed(true);
   EXPECT_EQ(rig_.changes(), 0);
 }
@@ -74,7 +74,7 @@ TEST(FailedPorts, APinOrStepThatHasEndedFreesItsSoundPort) {
     rig.run(1ms);
     ASSERT_TRUE(rig.has({0, 0, 1}));
     rig.keep_dark();
-    pins ? rig.pin({}) : rig.planner().claim(claimed::NewSchedule{{}});
+    pins ? rig.pin({}) : rig.cancel_steps();
     rig.demand(0, 2, gbps(90));
     rig.run(100ms);
     EXPECT_TRUE(rig.has({0, 0, 2})) << pins;

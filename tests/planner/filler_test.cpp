@@ -196,7 +196,7 @@ std::int64_t left_by_draining(Rate spread) {
   EXPECT_EQ(circuits_in_all(rig), 32 * 16);
   DrainSet drains;
   for (int spine = 0; spine < 16; ++spine) drains.set({.spine = rig.spine(spine)}, true);
-  rig.planner().claim(claimed::Drains{rig.now(), drains});
+  rig.drain(drains);
   rig.run(300ms);
   return circuits_in_all(rig);
 }
@@ -214,7 +214,7 @@ TEST(Fillers, ADrainAllowsForRotorSlotsThatDoNotDivideEvenly) {
     Rig rig(fabric, {{0, 0, 1}});
     spread_from_all(rig, fabric.rotor_link() * 4 * 98 / 100);
     rig.run(100ms);
-    rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
+    rig.drain({{{.spine = rig.spine(0)}}});
     rig.run(100ms);
     EXPECT_EQ(circuits_in_all(rig) == 0, fits) << tors;
   }
@@ -226,7 +226,7 @@ TEST(Fillers, ThoseThatRelayDoNotYieldToTheReplacementOfADrainedCircuit) {
     rig.demand(0, 1, gbps(90));
     spread_from_all(rig, spread);
     rig.run(100ms);
-    rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
+    rig.drain({{{.spine = rig.spine(0)}}});
     rig.run(100ms);
     EXPECT_EQ(rig.circuits(0, 1), 1);
     EXPECT_EQ(rig.has({0, 0, 1}), !replaced);
@@ -236,12 +236,12 @@ TEST(Fillers, ThoseThatRelayDoNotYieldToTheReplacementOfADrainedCircuit) {
 TEST(Fillers, ADrainTakesThoseThatHaveOthersBesideThem) {
   Rig rig(blocks_of(8, 70));
   rig.run(100ms);
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   rig.demand(0, 1, gbps(100) * rig.circuits(0, 1) + gbps(1000));
   DrainSet drains;
   for (int spine = 0; spine < 70; ++spine) {
     drains.set({.spine = rig.spine(spine)}, true);
-    rig.planner().claim(claimed::Drains{rig.now(), drains});
+    rig.drain(drains);
     rig.run(50ms);
   }
   EXPECT_LT(circuits_in_all(rig), 8 * 60);
@@ -255,7 +255,7 @@ TEST(Fillers, AScheduleMovesThoseThatRelayAFewAtATime) {
   Rig rig(with_few_statics(32, 16));
   spread_from_all(rig, gbps(3600));
   rig.run(100ms);
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   std::vector<Rig::Link> wiring;
   wiring.reserve(32UZ * 16);
   for (int port = 0; port < 32 * 16; ++port)
@@ -265,7 +265,7 @@ TEST(Fillers, AScheduleMovesThoseThatRelayAFewAtATime) {
   rig.run(5ms);
   EXPECT_LE(rig.connections() - before, 32 * 4);
   rig.run(500ms);
-  EXPECT_EQ(rig.planner().progress().target_left, 0);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, 0);
   rig.target({{0, 0, kNoTor.value}});
   rig.run(200ms);
   EXPECT_THAT(*rig.planner().progress().held,

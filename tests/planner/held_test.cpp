@@ -17,7 +17,7 @@ class NeededRing : public testing::Test {
   }
 
   NeededRing() {
-    rig_.planner().claim(claimed::Paused{true});
+    rig_.pause();
     for (const int src : {0, 1, 2, 3}) rig_.demand(src, (src + 1) % 4, gbps(99));
     rig_.run(1ms);
   }
@@ -45,38 +45,69 @@ TEST_F(NeededRing, ATargetThatWaitsNamesTheCircuitAndTheReason) {
 TEST_F(NeededRing, AWithdrawnTargetIsNeverStaged) {
   rig_.target({{0, 0, 2}});
   rig_.run(100ms);
-  rig_.planner().claim(claimed::Withdrawn{{Change{rig_.spine(0), TorId(0), kNoTor}}});
+  rig_.cancel_steps();
   for (const int src : {0, 1, 2, 3}) rig_.demand(src, (src + 1) % 4, Rate());
   rig_.run(100ms);
   EXPECT_EQ(rig_.changes(), 0);
-  EXPECT_EQ(rig_.planner().progress().target_left, 0);
+  EXPECT_EQ(rig_.planner().progress().carried.changes_left, 0);
   EXPECT_THAT(held(), testing::IsEmpty());
+}
+
+TEST_F(NeededRing, AWithheldTargetIsStagedOnlyOnceItIsReleased) {
+  rig_.target({{0, 0, 2}});
+  rig_.run(100ms);
+  rig_.withhold_steps(true);
+  rig_.let_go({{0, 0, 1}, {0, 1, 2}});
+  rig_.run(100ms);
+  EXPECT_EQ(rig_.changes(), 0);
+  rig_.withhold_steps(false);
+  rig_.run(100ms);
+  EXPECT_TRUE(rig_.has({0, 0, 2}));
+}
+
+TEST(OvertakenStep, ItsCircuitStaysUntilTheLaterStepIsMadeOrIsReplacedInItsTurn) {
+  Rig rig(fabric_of(8, 1));
+  rig.pause();
+  rig.target({{0, 0, 1}});
+  rig.run(100ms);
+  rig.planner().observe(seen::Usable{rig.spine(0), false});
+  rig.target({{0, 2, 1}});
+  rig.run(100ms);
+  EXPECT_TRUE(rig.has({0, 0, 1}));
+  EXPECT_EQ(rig.planner().progress().carried.steps_left, 1);
+  rig.target({{0, 2, 3}});
+  rig.planner().observe(seen::Usable{rig.spine(0), true});
+  rig.run(100ms);
+  EXPECT_THAT(rig.wiring().circuits(), testing::ElementsAre(rig.circuit({0, 2, 3})));
 }
 
 TEST_F(NeededRing, APinIsNotWithdrawnWithTheTargets) {
   rig_.pin({{0, 0, 2}});
+  rig_.target({{0, 0, 2}});
   rig_.run(100ms);
-  rig_.planner().claim(claimed::Withdrawn{{Change{rig_.spine(0), TorId(0), TorId(2)}}});
-  EXPECT_EQ(rig_.planner().progress().target_left, 1);
+  EXPECT_EQ(rig_.planner().progress().carried.steps_left, 1);
+  rig_.cancel_steps();
+  EXPECT_EQ(rig_.planner().progress().carried.steps_left, 0);
+  EXPECT_EQ(rig_.planner().progress().carried.changes_left, 1);
 }
 
 TEST_F(NeededRing, ATargetGoesAheadOnceAllThatItDisplacesIsForced) {
   rig_.target({{0, 0, 2}});
-  rig_.planner().claim(claimed::LetGo{{rig_.circuit({0, 0, 1})}});
+  rig_.let_go({{0, 0, 1}});
   rig_.run(100ms);
   EXPECT_EQ(rig_.changes(), 0);
   rig_.planner().observe(seen::Stale{TorId(1), true});
-  rig_.planner().claim(claimed::LetGo{{rig_.circuit({0, 0, 1}), rig_.circuit({0, 1, 2})}});
+  rig_.let_go({{0, 0, 1}, {0, 1, 2}});
   rig_.run(10ms);
   EXPECT_TRUE(rig_.has({0, 0, 2}));
 }
 
 TEST_F(NeededRing, ADrainTakesOnlyTheCircuitsThatAreForced) {
-  rig_.planner().claim(claimed::Drains{rig_.now(), {{{.spine = rig_.spine(0)}}}});
+  rig_.drain({{{.spine = rig_.spine(0)}}});
   rig_.run(100ms);
   EXPECT_THAT(held(), testing::AllOf(testing::SizeIs(4),
                                      testing::Each(testing::Field(&HeldChange::wait, Wait::kNoRoom))));
-  rig_.planner().claim(claimed::LetGo{{rig_.circuit({0, 2, 3})}});
+  rig_.let_go({{0, 2, 3}});
   rig_.run(20ms);
   EXPECT_FALSE(rig_.has({0, 2, 3}));
   EXPECT_EQ(held().size(), 3);
@@ -86,10 +117,10 @@ TEST_F(NeededRing, ADrainTakesOnlyTheCircuitsThatAreForced) {
 TEST(UnheardSender, HoldsADrainOrATargetThatWouldPutTrafficBesideItsOwn) {
   for (const bool drains : {false, true}) {
     Rig rig(fabric_of(8, 1), {{0, 0, 1}, {0, 2, 3}});
-    rig.planner().claim(claimed::Paused{true});
+    rig.pause();
     rig.demand(0, 1, gbps(70));
     rig.planner().observe(seen::Stale{TorId(7), true});
-    drains ? rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}})
+    drains ? rig.drain({{{.spine = rig.spine(0)}}})
            : rig.target({{0, 0, kNoTor.value}, {0, 2, kNoTor.value}});
     rig.run(5s);
     EXPECT_FALSE(rig.has({0, 2, 3})) << "an idle circuit needs no room";
@@ -112,11 +143,11 @@ TEST(ManyLoadedCircuits, GoWithoutAnEstimateOfTheWholeFabricForEach) {
   for (int port = 0; port < kTors * kSpines; ++port)
     links.push_back({port / kTors, port % kTors, (port + 7 + (port / kTors * 31)) % kTors});
   Rig rig(without_fillers(fabric_of(kTors, kSpines)), links);
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   for (Rig::Link& link : links) rig.demand(link.src, std::exchange(link.dst, kNoTor.value), gbps(80));
   rig.target(links);
   rig.run(200ms);
-  EXPECT_EQ(rig.planner().progress().target_left, 0);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, 0);
 }
 
 TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
@@ -130,18 +161,18 @@ TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
   links.reserve(kTors);
   for (int src = 0; src < kTors; ++src) links.push_back({0, src, (src + 1) % kTors});
   Rig rig(fabric, links);
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   for (Rig::Link& link : links) rig.demand(link.src, std::exchange(link.dst, kNoTor.value), gbps(200));
   rig.target(links);
   rig.run(500ms);
   const std::size_t plans = rig.plans();
   rig.run(kTurns * 100us);
-  EXPECT_EQ(rig.planner().progress().target_left, kTors);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, kTors);
   EXPECT_LT(rig.plans() - plans, kTurns / 3);
 
   for (int src = 0; src < kTors; ++src) rig.demand(src, (src + 1) % kTors, Rate());
   rig.run(DemandPeaks::kSpan + 300ms);
-  EXPECT_EQ(rig.planner().progress().target_left, 0);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, 0);
 }
 
 TEST(ManyChanges, TakeAboutAsMuchWorkBesideAnAbsentRack) {
@@ -155,8 +186,8 @@ TEST(ManyChanges, TakeAboutAsMuchWorkBesideAnAbsentRack) {
       for (int src = 0; src < kTors; ++src) links.push_back({spine, src, (src + 1 + (61 * spine)) % kTors});
     }
     Rig rig(fabric, links);
-    rig.planner().claim(claimed::Paused{true});
-    rig.planner().claim(claimed::Drains{rig.now(), absent});
+    rig.pause();
+    rig.drain(absent);
     std::vector<DemandRow> rows(kTors,
                                 {.remainder = fabric.fallback_rate() / 2, .free_buffer = fabric.buffer});
     for (Rig::Link& link : links) {

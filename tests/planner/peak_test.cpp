@@ -22,11 +22,10 @@ class AtItsPeak : public testing::TestWithParam<Asked> {
  protected:
   void ask() {
     asked_at_ = rig_.now();
-    if (GetParam() == Asked::kDrain)
-      rig_.planner().claim(claimed::Drains{asked_at_, {{{.spine = rig_.spine(0)}}}});
+    if (GetParam() == Asked::kDrain) rig_.drain({{{.spine = rig_.spine(0)}}});
     if (GetParam() == Asked::kDisconnect) rig_.target({{0, 0, kNoTor.value}});
     if (GetParam() == Asked::kPin) rig_.pin({{0, 0, 5}});
-    if (GetParam() == Asked::kRestart) rig_.planner().claim(claimed::Restart{asked_at_, rig_.spine(0)});
+    if (GetParam() == Asked::kRestart) rig_.restart(rig_.spine(0));
   }
   bool goes_within(Duration span) {
     for (const Time end = rig_.now() + span; rig_.now() < end;) {
@@ -182,7 +181,7 @@ TEST(Peaks, ADrainLetsACircuitLightThatIsNeededAsARelay) {
   rig.report(DemandRow{.src = TorId(0), .remainder = gbps(220)});
   rig.target({{0, 0, 2}});
   rig.run(1ms);
-  rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
+  rig.drain({{{.spine = rig.spine(0)}}});
   rig.run(1s);
   EXPECT_TRUE(rig.has({0, 0, 2}));
 }
@@ -193,7 +192,7 @@ bool drain_ends_under_flows(Rate peak) {
   Rig rig(two_rotors(), {{0, 0, 2}});
   rig.planner().observe(seen::TrialsPossible{false});
   rig.demand(0, 2, peak);
-  rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
+  rig.drain({{{.spine = rig.spine(0)}}});
   for (int report = 1; report < 1500 && rig.has({0, 0, 2}); ++report) {
     rig.run(10ms);
     rig.demand(0, 2, report % 100 == 0 ? peak : gbps(20));
@@ -241,7 +240,7 @@ TEST(WaitingPins, OneOutlastsAnElectionDuringThatFault) {
     rig.run(500ms);
     rig.fail_over();
     rig.planner().observe(seen::FailedPort{rig.spine(0), port, true});
-    rig.planner().claim(claimed::Pins{kLongAgo, {rig.circuit({0, 0, 5}), rig.circuit({0, 6, 7})}});
+    rig.pin({{0, 0, 5}, {0, 6, 7}}, true);
     rig.run(8s);
     EXPECT_TRUE(rig.has({0, 6, 7}));
     rig.planner().observe(seen::FailedPort{rig.spine(0), port, false});
@@ -262,7 +261,7 @@ TEST(WaitingPins, OneThatIsReplacedLeavesNoDisconnectBehind) {
   rig.run(100ms);
   EXPECT_TRUE(rig.has({0, 0, 2}));
   EXPECT_TRUE(rig.has({0, 3, 1}));
-  EXPECT_EQ(rig.planner().progress().target_left, 0);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, 0);
 }
 
 }  // namespace

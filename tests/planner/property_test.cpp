@@ -50,7 +50,7 @@ TEST(ManySpines, OnePairCanHaveThemAllAndAnOperatorTheLast) {
     rig.run(1ms);
     EXPECT_EQ(rig.circuits(0, 1), 256);
     rig.pin({{255, 0, 2}});
-    rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(130)}}}});
+    rig.drain({{{.spine = rig.spine(130)}}});
     rig.run(200ms);
     EXPECT_TRUE(rig.has({255, 0, 2}));
     EXPECT_FALSE(rig.has({130, 0, 1}));
@@ -141,7 +141,7 @@ TEST_P(Seeded, TargetsEndAsIfAppliedInOrder) {
       rig.run(random.between(0ms, 1ms));
     }
     rig.run(500ms);
-    ASSERT_EQ(rig.planner().progress().target_left, 0);
+    ASSERT_EQ(rig.planner().progress().carried.changes_left, 0);
     ASSERT_EQ(rig.wiring(), expected) << "round " << round;
   }
 }
@@ -158,7 +158,7 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
     if (random.chance(0.1)) rig.planner().observe(seen::Stalled{rig.spine(link.spine), flag});
     if (random.chance(0.1)) rig.planner().observe(seen::Stuck{rig.circuit(link), flag});
     if (random.chance(0.1)) rig.planner().observe(seen::Lit{{rig.circuit(link)}});
-    if (random.chance(0.1)) rig.planner().claim(claimed::Paused{flag});
+    if (random.chance(0.1)) rig.pause(flag);
     if (random.chance(0.1)) rig.pin({link, any_link(random, rig.fabric())});
     if (random.chance(0.1)) rig.target({link});
     if (random.chance(0.01)) rig.fail_over();
@@ -166,7 +166,7 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
     rig.run(random.between(0ms, 2ms));
   }
   rig.pin({});
-  rig.planner().claim(claimed::Paused{false});
+  rig.pause(false);
   for (const SpineId spine : rig.wiring().spines()) {
     rig.planner().observe(seen::Usable{spine, true});
     rig.planner().observe(seen::Stalled{spine, false});
@@ -181,7 +181,7 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
 TEST_P(Seeded, RecoversFromAnyMixOfInputs) {
   Rig rig(fabric_of(24, 8));
   abuse(rig, random, false);
-  EXPECT_EQ(rig.planner().progress().target_left, 0);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, 0);
   EXPECT_EQ(percent_of_bound(rig), 100);
 }
 
@@ -194,7 +194,7 @@ TEST_P(Seeded, LeavesNoNeedBesideFreePortsOnceFaultsHaveEnded) {
     end_some_pairs(rig, random, 0.06);
     DrainSet drains;
     drains.set({any.spine, flag ? std::optional(any.src) : std::nullopt}, true);
-    if (random.chance(0.1)) rig.planner().claim(claimed::Drains{rig.now(), drains});
+    if (random.chance(0.1)) rig.drain(drains);
     if (random.chance(0.1)) rig.planner().observe(seen::Gone{rig.now(), any.src});
     if (random.chance(0.3)) rig.planner().observe(seen::Stale{any.src, false});
     if (random.chance(0.2))
@@ -203,7 +203,7 @@ TEST_P(Seeded, LeavesNoNeedBesideFreePortsOnceFaultsHaveEnded) {
     if (random.chance(0.3)) rig.planner().observe(seen::Expected{{Expectation{any.src, any.dst, 1, 90}}});
     rig.run(random.between(0ms, 4ms));
   }
-  rig.planner().claim(claimed::Drains{rig.now(), {}});
+  rig.drain({});
   for (const SpineId spine : rig.wiring().spines()) {
     rig.planner().observe(seen::Stalled{spine, false});
     for (const TorId tor : rig.wiring()[spine].tors()) {

@@ -19,7 +19,7 @@ Fabric beside_packets(std::size_t tors, std::size_t spines) {
 // ToRs 2 to 5 each join 0 to 1, and the circuit from 0 to ToR `n` is on spine `n - 2`.
 class FourRelays : public testing::Test {
  protected:
-  FourRelays() { rig_.planner().claim(claimed::Paused{true}); }
+  FourRelays() { rig_.pause(); }
 
   void offer(Rate rate) {
     rig_.demand(0, 1, rate);
@@ -63,7 +63,7 @@ TEST_F(FourRelays, AConnectThatLeavesAPortEmptyIsARemoval) {
   EXPECT_EQ(rig_.changes(), 0);
   offer(gbps(250));
   rig_.run(DemandPeaks::kSpan);
-  EXPECT_EQ(rig_.planner().progress().target_left, 0);
+  EXPECT_EQ(rig_.planner().progress().carried.changes_left, 0);
 }
 
 TEST_F(FourRelays, AnOverloadElsewhereHoldsNothingBack) {
@@ -75,7 +75,7 @@ TEST_F(FourRelays, AnOverloadElsewhereHoldsNothingBack) {
 TEST_F(FourRelays, ForceTakesOneThatIsNeeded) {
   offer(gbps(550));
   ASSERT_FALSE(removes(0));
-  rig_.planner().claim(claimed::LetGo{{rig_.circuit({0, 0, 2})}});
+  rig_.let_go({{0, 0, 2}});
   rig_.run(100ms);
   EXPECT_FALSE(rig_.has({0, 0, 2}));
 }
@@ -83,7 +83,7 @@ TEST_F(FourRelays, ForceTakesOneThatIsNeeded) {
 TEST_F(FourRelays, ALoadedCircuitsOwnTrafficMustFitWithoutThem) {
   rig_.target({{4, 0, 1}});
   offer(gbps(350));
-  rig_.planner().claim(claimed::Drains{rig_.now(), {{{.spine = rig_.spine(4)}}}});
+  rig_.drain({{{.spine = rig_.spine(4)}}});
   rig_.run(200ms);
   EXPECT_TRUE(rig_.has({4, 0, 1}));
   offer(gbps(100));
@@ -99,10 +99,10 @@ TEST(FullStaticLinks, AreNoReasonToTakeTheLastRelays) {
   std::vector<DemandRow> rows = rig.rows();
   for (DemandRow& row : rows) row.remainder = gbps(row.src == TorId(0) ? 225 : 35);
   rig.report(rows);
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   rig.target({{0, 0, 1}, {0, 1, 2}});
   rig.run(100ms);
-  rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
+  rig.drain({{{.spine = rig.spine(0)}}});
   rig.run(100ms);
   EXPECT_TRUE(rig.has({0, 0, 1}));
 }

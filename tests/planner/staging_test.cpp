@@ -43,7 +43,7 @@ void load(Rig& rig, Rate background = Rate(), Bytes free_buffer = mib(128)) {
 }
 
 void expect_reached(Rig& rig, const std::vector<Rig::Link>& target) {
-  EXPECT_EQ(rig.planner().progress().target_left, 0);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, 0);
   EXPECT_TRUE(std::ranges::all_of(target, [&](Rig::Link link) { return rig.has(link); }));
 }
 
@@ -215,7 +215,7 @@ TEST(Staging, SpineBySpineWaitsOutEachDarkTime) {
   Rig rig(operated(RolloutMode::kSpineBySpine), rings(1));
   rig.target(respined());
   rig.run(5ms);
-  EXPECT_EQ(rig.planner().progress().target_left, kTors * (kSpines - 1));
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, kTors * (kSpines - 1));
   rig.run(200ms);
   expect_reached(rig, respined());
   ASSERT_EQ(rig.stages().size(), kSpines);
@@ -231,7 +231,7 @@ TEST(Targets, WaitForAnUnusableSpine) {
   rig.planner().observe(seen::Usable{rig.spine(0), false});
   rig.target({{0, 0, 1}});
   rig.run(100ms);
-  EXPECT_EQ(rig.planner().progress().target_left, 1);
+  EXPECT_EQ(rig.planner().progress().carried.changes_left, 1);
   rig.planner().observe(seen::Usable{rig.spine(0), true});
   rig.run(2ms);
   expect_reached(rig, {{0, 0, 1}});
@@ -239,7 +239,7 @@ TEST(Targets, WaitForAnUnusableSpine) {
 
 TEST(Targets, RollOutWhilePaused) {
   Rig rig(fabric_of(4, 1));
-  rig.planner().claim(claimed::Paused{true});
+  rig.pause();
   rig.target({{0, 0, 1}});
   rig.run(100us);
   expect_reached(rig, {{0, 0, 1}});

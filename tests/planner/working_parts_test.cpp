@@ -28,7 +28,7 @@ TEST_P(WhatWorks, SteadyLightPairsGetCircuitsOnceARotorHasDiedOrBeenDrained) {
     Rig rig(with_spines(GetParam(), 2, 2, 8));
     start_incast(rig, 6, gbps(15));
     if (dies) rig.planner().observe(seen::Faults{rig.dead_spines({2})});
-    if (!dies) rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = SpineId(2)}}}});
+    if (!dies) rig.drain({{{.spine = SpineId(2)}}});
     rig.run(2s);
     EXPECT_GT(rig.connections(), 0) << dies;
   }
@@ -76,7 +76,7 @@ bool drain_waits(const Fabric& fabric, Rate rate, const LinkFaults& faults) {
   Rig rig(fabric, {{0, 0, 9}});
   rig.demand(0, 9, rate);
   rig.planner().observe(seen::Faults{faults});
-  rig.planner().claim(claimed::Drains{rig.now(), {{{.spine = rig.spine(0)}}}});
+  rig.drain({{{.spine = rig.spine(0)}}});
   rig.run(3s);
   return rig.has({0, 0, 9});
 }

@@ -1,15 +1,14 @@
-// What operators and jobs ask of a planner, and how far it has come with that. All that is asked follows from
-// the log and from the clients who wait.
+// All that operators and jobs ask of a planner, as one value.
 //
-// On a duplex fabric a target or pin may name either half of a link or both, and each stage names both.
+// A table says what stands, not what has happened. The leader derives it from the log and from the clients
+// who wait, so any leader reaches the same one, and a new planner needs no other. A table never changes once
+// it has been made, which lets threads share it, and lets the next table share the parts that stay the same.
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <variant>
 #include <vector>
 
-#include "control/planner/held.h"
-#include "control/planner/rests.h"
 #include "fabric/drain.h"
 #include "fabric/wiring.h"
 
@@ -23,94 +22,69 @@ struct PinSwap {
   friend bool operator==(const PinSwap&, const PinSwap&) = default;
 };
 
-namespace claimed {
+// The circuits of pins and of jobs, which the planner calls pins alike. They are rolled out like steps, and
+// then never evicted. On a duplex fabric either half stands for a link.
+struct Locks {
+  std::vector<Circuit> circuits;  // Sorted.
+  std::vector<PinSwap> swaps;     // Each is made in one move, and its old circuits stay pinned until then.
 
-// While paused, only targets, pins and drains change the wiring.
-struct Paused {
-  bool paused = false;
+  friend bool operator==(const Locks&, const Locks&) = default;
 };
 
-// The whole set of pinned circuits. They are rolled out like a target, and then never evicted.
-struct Pins {
-  Time now;  // Here and for a target, kLongAgo says that an earlier planner may have held them back.
-  std::vector<Circuit> pins;
-  std::vector<PinSwap> swaps;  // Each is made in one move, and its old circuits stay pinned until then.
+// What the steps of a schedule ask of one transmit port. It is carried out once for each value of `asked`,
+// and planning may then move the port again. It never displaces a lock.
+struct StepClaim {
+  Change change;
+  // It rises with each step that names the port. It stays if a later step takes only the receiver, which
+  // turns the change into a disconnect.
+  std::uint64_t asked = 0;
+  bool withheld = false;  // It must not be carried out for now.
+
+  friend bool operator==(const StepClaim&, const StepClaim&) = default;
 };
 
-// All that is drained. Nothing is built there, and a circuit there goes once its traffic has another way.
-struct Drains {
-  Time now;
-  DrainSet drains;
-};
-
-// Those of the drains for which the planner is to find room. Its verdict stands until it is next asked.
-struct RoomForDrains {
-  Time now;
-  std::uint64_t orders_count = 0;
-  RoomWaits waits;
-};
+// Those of a run of ports, in order of port. Null stands for none.
+using StepBlock = std::shared_ptr<const std::vector<StepClaim>>;
 
 // The switch that is about to restart, if any. Its spine counts as drained, so its pairs get other circuits,
 // but its own stay.
 struct Restart {
-  Time now;
   std::optional<SpineId> spine;
+  Time since;
+
+  friend bool operator==(const Restart&, const Restart&) = default;
 };
 
-// The targets that follow are of one schedule, whose earlier steps asked for `earlier`. They take each
-// other's fibres last.
-struct NewSchedule {
-  std::vector<Circuit> earlier;
+struct Claims {
+  std::uint64_t version = 0;  // It rises with each table that one planner is given.
+  Time at;
+  bool inherited = false;  // An earlier planner may have held these locks and steps back.
+  bool paused = false;     // Then only locks, steps and drains change the wiring.
+
+  std::shared_ptr<const Locks> locks = std::make_shared<const Locks>();
+
+  std::uint64_t schedule = 0;  // Tells one from the next. Its steps take each other's fibres last.
+  // Together they are a wiring that the switches could hold, with both halves of each duplex link. A port is
+  // in the same block in every table.
+  std::vector<StepBlock> steps;
+  std::uint64_t steps_as_of = 0;  // As Intents::changes().
+  // If `inherited`, all the circuits that the schedule has asked for so far.
+  std::vector<Circuit> scheduled;
+  // Circuits that this table's new steps displace, and that later steps will soon light again. They need no
+  // trial if they go within a moment.
+  std::vector<Circuit> soon_back;
+
+  // Nothing is built on these, and a circuit there goes once its traffic has another way.
+  DrainSet drains;
+  RoomWaits room_waits;            // Those of them for which the planner is to find room.
+  std::uint64_t orders_count = 0;  // Its verdict on those stands until this changes.
+  Restart restart;
+
+  // The circuits that a step, lock or drain may take dark at once, whatever becomes of their traffic. A step
+  // or lock that is named itself does not wait for a circuit that the policy has cleared away.
+  std::vector<Circuit> let_go;
 };
 
-// An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
-struct Target {
-  Time now;
-  std::vector<Change> changes;
-};
-
-// The targets for these transmit ports are forgotten, whatever their `dst`, unless they are pins or have been
-// drafted already.
-struct Withdrawn {
-  std::vector<Change> changes;
-};
-
-// All the circuits that a target, pin or drain may take dark at once, whatever becomes of their traffic. A
-// target or pin that is named itself does not wait for a circuit that the policy has cleared away.
-struct LetGo {
-  std::vector<Circuit> circuits;
-};
-
-// These need no trial if they go within a moment, as a schedule will soon light them again.
-struct SoonBack {
-  Time now;
-  std::vector<Circuit> circuits;
-};
-
-}  // namespace claimed
-
-using ClaimChange = std::variant<claimed::Paused, claimed::Pins, claimed::Drains, claimed::RoomForDrains,
-                                 claimed::Restart, claimed::NewSchedule, claimed::Target, claimed::Withdrawn,
-                                 claimed::LetGo, claimed::SoonBack>;
-
-// What the planner last found of the traffic of a switch that is to restart, and of drains that await room.
-struct Sparing {
-  Time asked_at = kNever;          // As in the Restart, once there is a finding.
-  std::size_t senders = 0;         // Those whose traffic does not fit without the switch, or is not known,
-  TorId example;                   // and one of them.
-  std::uint64_t orders_count = 0;  // As in the last RoomForDrains.
-  RoomVerdict room;
-};
-
-struct Progress {
-  std::size_t target_left = 0;  // How many target and pin changes no stage has carried yet.
-  // Whether a stage that the planner has yet to return may hold moves from before the last pause, pins or
-  // drain. Not for rollouts by whole spines.
-  bool holds_earlier_moves = false;
-  // The changes of targets, pins and drains that wait, as of a few milliseconds ago.
-  HeldChanges held;
-  Rests rests;
-  Sparing sparing;
-};
+using SharedClaims = std::shared_ptr<const Claims>;
 
 }  // namespace heliostat

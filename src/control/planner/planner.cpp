@@ -68,12 +68,20 @@ class StagedPlanner final : public Planner {
   void observe(Observation observation) override {
     std::visit([this](auto& news) { take(news); }, observation);
   }
-  void claim(ClaimChange change) override {
-    std::visit([this](const auto& news) { take(news); }, change);
+  void claim(SharedClaims claims) override {
+    const SharedClaims before = std::exchange(claims_, std::move(claims));
+    take_pause(*before, *claims_);
+    targets_.take(*before, *claims_);
+    take_drains(*before, *claims_);
+    trials_.excuse(claims_->at, cross_connects(board_, claims_->soon_back));
+    if (claims_->let_go != before->let_go) staging_.set_forced(cross_connects(board_, claims_->let_go));
+    earlier_moves_ |= claims_->locks != before->locks;
+    if (claims_->schedule != before->schedule) held_due_ = kLongAgo;
   }
   [[nodiscard]] Progress progress() const override {
-    Progress progress{targets_.left(), earlier_moves_, held_, trials_.rests(), restart_.found()};
-    progress.sparing.orders_count = orders_count_;
+    Progress progress{
+        {planned_version_, targets_.left(), targets_.steps_left()}, held_, trials_.rests(), restart_.found()};
+    progress.sparing.orders_count = claims_->orders_count;
     progress.sparing.room = reroutes_.verdict();
     return progress;
   }
@@ -83,15 +91,16 @@ class StagedPlanner final : public Planner {
     Effort effort{.now = now, .limit = pace_.work() / 2, .allowed = pace_.work()};
     board_.admit_rows(pace_.rows());
     effort.urgent = std::exchange(earlier_moves_, false);
-    const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
+    const bool plans = !claims_->paused && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
     has_planned_ = true;
+    planned_version_ = claims_->version;
     board_.parts().advance(effort);
     faults_.advance(now);
     peaks_.advance(now);
     peaks_.file_some();
     note_waits(now);
-    targets_.advance(effort, paused_);
+    targets_.advance(effort, claims_->paused);
     drained_.advance(effort);
     restart_.advance(effort);
     reroutes_.advance(effort);
@@ -213,7 +222,7 @@ class StagedPlanner final : public Planner {
   }
   void take(const seen::ForeignStage& news) {
     board_.flush(news.now, board_.all_spines(), unreturned_);
-    for (const CrossConnect& circuit : cross_connects(news.changes)) board_.connect(circuit);
+    for (const CrossConnect& circuit : cross_connects(board_, news.changes)) board_.connect(circuit);
     Plan committed;
     board_.flush(news.now, board_.all_spines(), committed);
     items_ += std::ssize(news.changes);
@@ -225,57 +234,30 @@ class StagedPlanner final : public Planner {
     reroutes_.hear(report.now, report.news);
   }
 
-  void take(const claimed::Paused& news) {
-    earlier_moves_ = earlier_moves_ || (news.paused && !paused_);
-    if (std::exchange(paused_, news.paused) && !news.paused) {
+  void take_pause(const Claims& before, const Claims& claims) {
+    if (claims.paused == before.paused) return;
+    earlier_moves_ |= claims.paused;
+    if (!claims.paused) {
       board_.mark_all();
       board_.wake_all();
     }
-    strategy_->set_paused(news.paused);
+    strategy_->set_paused(claims.paused);
   }
-  void take(const claimed::Pins& news) {
-    std::vector<Targets::Swap> swaps;
-    swaps.reserve(news.swaps.size());
-    for (const auto& [old, fresh] : news.swaps) swaps.push_back({cross_connects(old), cross_connects(fresh)});
-    targets_.set_pins(news.now, cross_connects(news.pins), std::move(swaps));
-    earlier_moves_ = true;
-  }
-  void take(const claimed::Drains& news) {
-    if (!news.drains.without(drains_).empty()) restart_.forget();
-    drains_ = news.drains;
+  void take_drains(const Claims& before, const Claims& claims) {
     // Drains that come before the first plan may have waited under an earlier planner.
-    drained_.set(news.now, has_planned_ ? news.now : kLongAgo, drains_, restart_.spine());
-    earlier_moves_ = true;
+    const Time asked_at = has_planned_ ? claims.at : kLongAgo;
+    const bool drains_differ = claims.drains != before.drains;
+    earlier_moves_ |= drains_differ;
+    if (drains_differ && !claims.drains.without(before.drains).empty()) restart_.forget();
+    if (claims.restart != before.restart) restart_.set(claims.restart.since, claims.restart.spine);
+    if (drains_differ || claims.restart != before.restart)
+      drained_.set(claims.at, asked_at, claims.drains, claims.restart.spine);
+    if (claims.orders_count != before.orders_count)
+      reroutes_.set(claims.at, asked_at, claims.drains, claims.room_waits);
   }
-  void take(const claimed::RoomForDrains& news) {
-    orders_count_ = news.orders_count;
-    reroutes_.set(news.now, has_planned_ ? news.now : kLongAgo, drains_, news.waits);
-  }
-  void take(const claimed::Restart& news) {
-    restart_.set(news.now, news.spine);
-    drained_.set(news.now, news.now, drains_, restart_.spine());
-  }
-  void take(const claimed::NewSchedule& news) { targets_.begin(cross_connects(news.earlier)); }
-  void take(const claimed::Target& news) {
-    for (const CrossConnect& circuit : cross_connects(news.changes)) targets_.add(news.now, circuit);
-  }
-  void take(const claimed::Withdrawn& news) {
-    targets_.withdraw(cross_connects(news.changes));
-    held_due_ = kLongAgo;
-  }
-  void take(const claimed::LetGo& news) { staging_.set_forced(cross_connects(news.circuits)); }
-  void take(const claimed::SoonBack& news) { trials_.excuse(news.now, cross_connects(news.circuits)); }
 
   [[nodiscard]] Spine index_of(SpineId spine) const { return board_.draft().index_of(spine); }
   [[nodiscard]] bool steered(SpineId spine) const { return index_of(spine) < board_.spines(); }
-  [[nodiscard]] std::vector<CrossConnect> cross_connects(const auto& circuits) const {
-    std::vector<CrossConnect> all;
-    all.reserve(circuits.size());
-    for (const auto& circuit : circuits) {
-      if (steered(circuit.spine)) all.push_back({index_of(circuit.spine), circuit.src, circuit.dst});
-    }
-    return all;
-  }
 
   void note_waits(Time now) {
     const Time oldest = std::min(
@@ -351,7 +333,7 @@ class StagedPlanner final : public Planner {
     if (board_.spines() == 0) return "The fabric has no demand-aware spines.";
     if (board_.ports().joining(pair, board_.all_spines()) == 0)
       return "No spine's cabling joins the two ToRs.";
-    if (paused_) return "Automatic planning is paused.";
+    if (claims_->paused) return "Automatic planning is paused.";
     const Conditions& conditions = board_.conditions();
     for (const TorId tor : {pair.src, pair.dst}) {
       if (conditions.drained[sender(tor)] == board_.all_spines())
@@ -378,10 +360,8 @@ class StagedPlanner final : public Planner {
   Staging staging_;
   DrainedPorts drained_;
   Targets targets_;
-  DrainSet drains_;
   RestartRoom restart_{board_, ledger_, staging_, drained_, faults_};
   ReroutingDrains reroutes_{board_, ledger_, peaks_, faults_, staging_.outlook(), trials_.window()};
-  std::uint64_t orders_count_ = 0;
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
   Pace pace_{fabric_};
@@ -389,7 +369,8 @@ class StagedPlanner final : public Planner {
   Plan unreturned_;         // What was drafted when a foreign stage came.
   std::int64_t items_ = 0;  // Of input since the last plan.
   bool has_planned_ = false;
-  bool paused_ = false;
+  SharedClaims claims_ = std::make_shared<const Claims>();
+  std::uint64_t planned_version_ = 0;
   bool earlier_moves_ = false;
   Time held_since_ = kNever;
   Time gathered_since_ = kNever;

@@ -10,6 +10,7 @@
 
 #include "control/planner/claims.h"
 #include "control/planner/observations.h"
+#include "control/planner/progress.h"
 
 namespace heliostat {
 
@@ -58,8 +59,8 @@ class Planner {
   // A ToR has no demand, and is not stale, until its first row. Rows are the one input that is not copied.
   virtual void set_demand(Time now, std::span<const RowView> rows) = 0;
   virtual void observe(Observation observation) = 0;
-  virtual void claim(ClaimChange change) = 0;
-  // It allows for every claim so far, though the planner may not have read them all yet.
+  // The table replaces the one before it. There is none at first.
+  virtual void claim(SharedClaims claims) = 0;
   [[nodiscard]] virtual Progress progress() const = 0;
 
   // Cheap when nothing has changed. Does a bounded amount of work, and sets `next` to now if more is left.

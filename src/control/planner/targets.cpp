@@ -5,7 +5,17 @@
 
 namespace heliostat::planning {
 
-void Targets::begin(std::span<const CrossConnect> earlier) {
+void Targets::take(const Claims& before, const Claims& claims) {
+  // A forced drain may have removed a job's circuit that had nowhere else to go, and that can now return.
+  const bool locks_anew = claims.locks != before.locks ||
+                          (claims.drains != before.drains && !before.drains.without(claims.drains).empty());
+  if (locks_anew) take_locks(claims);
+  if (claims.inherited || claims.schedule != before.schedule)
+    begin_schedule(cross_connects(board_, claims.scheduled));
+  if (pending_.take_steps(before, claims) || locks_anew) next_pass_ = Time::min();
+}
+
+void Targets::begin_schedule(std::span<const CrossConnect> earlier) {
   for (const auto& [port, dst] : std::map(scheduled_.begin(), scheduled_.end())) {
     if (dst != kNoTor) board_.end_order({port.spine, tor_of(port.side), dst});
   }
@@ -39,92 +49,20 @@ bool Targets::has_resumed(Time now, TorPair pair) const {
   return found != pauses_.end() && now < found->second.resumed_at + staging_.peaks().span();
 }
 
-void Targets::add(Time now, CrossConnect circuit) {
-  if (crosses_pin(circuit)) return;
-  add_halves(now, circuit);
-  if (circuit.dst == kNoTor) return;
-  for (const CrossConnect half : board_.ports().halves(circuit))
-    pending_.at(Port{sender(half.src), half.spine}).is_target = true;
-}
-
-void Targets::add_halves(Time now, CrossConnect circuit) {
-  add_half(now, circuit);
-  if (!board_.ports().duplex()) return;
-  if (circuit.dst != kNoTor) return add_half(now, circuit.reversed());
-  if (const TorId peer = claimant(circuit.src, circuit.spine); peer != kNoTor)
-    add_half(now, {circuit.spine, peer, kNoTor});
-}
-
-// The sender of the pending change that wants a receive port, or kNoTor.
-TorId Targets::claimant(TorId dst, Spine spine) const {
-  const auto claim = claimed_by_.find(Port{receiver(dst), spine});
-  return claim != claimed_by_.end() ? claim->second : kNoTor;
-}
-
-void Targets::add_half(Time now, CrossConnect circuit) {
-  // A change that is replaced before its turn must still clear the other port that it would have taken.
-  if (const auto earlier = pending_.find(Port{sender(circuit.src), circuit.spine});
-      earlier != pending_.end() && earlier->second.dst != kNoTor) {
-    if (earlier->second.dst == circuit.dst) return;
-    const Side given_up = receiver(earlier->second.dst);
-    claimed_by_.erase(Port{given_up, circuit.spine});
-    const TorId holder = board_.ports().peer(given_up, circuit.spine);
-    if (holder != kNoTor && !pending_.contains(Port{sender(holder), circuit.spine})) {
-      enqueue(now, {circuit.spine, holder, kNoTor});
-    }
-  }
-  if (circuit.dst != kNoTor) {
-    const auto [claim, first] =
-        claimed_by_.try_emplace(Port{receiver(circuit.dst), circuit.spine}, circuit.src);
-    if (!first) enqueue(now, {circuit.spine, std::exchange(claim->second, circuit.src), kNoTor});
-  }
-  enqueue(now, circuit);
-}
-
-void Targets::withdraw(std::span<const CrossConnect> ports) {
-  const auto forget = [&](TorId src, Spine spine) {
-    const auto found = pending_.find(Port{sender(src), spine});
-    if (found == pending_.end() || is_pin({spine, src, found->second.dst})) return;
-    if (found->second.dst != kNoTor) claimed_by_.erase(Port{receiver(found->second.dst), spine});
-    pending_.erase(found);
-  };
-  for (const auto [spine, src, any] : ports) {
-    forget(src, spine);
-    if (board_.ports().duplex()) forget(claimant(src, spine), spine);
-  }
-  std::erase_if(queue_, [&](Port key) { return !pending_.contains(key); });
-  next_pass_ = Time::min();
-}
-
-void Targets::set_pins(Time now, std::vector<CrossConnect> pins, std::vector<Swap> swaps) {
-  std::vector<CrossConnect> old_pins = std::exchange(pins_, std::move(pins));
-  for (const Swap& swap : std::exchange(swaps_, std::move(swaps)))
+void Targets::take_locks(const Claims& claims) {
+  std::vector<CrossConnect> old_pins = std::exchange(pins_, cross_connects(board_, claims.locks->circuits));
+  for (const Swap& swap : std::exchange(swaps_, {}))
     std::ranges::copy(swap.old, std::back_inserter(old_pins));
-  pinned_peer_.clear();
-  for (const CrossConnect& pin : pins_) {
-    if (crosses_pin(pin)) continue;
-    for (const auto [spine, src, dst] : board_.ports().halves(pin)) {
-      pinned_peer_[Port{sender(src), spine}] = dst;
-      pinned_peer_[Port{receiver(dst), spine}] = src;
-    }
-  }
-  // A pin that ends before its turn has asked for nothing, so what replaces it must not clear its other port.
-  std::vector<CrossConnect> ended;
-  for (const CrossConnect& old : old_pins) {
+  for (const auto& [old, fresh] : claims.locks->swaps)
+    swaps_.push_back({cross_connects(board_, old), cross_connects(board_, fresh)});
+  pending_.take_pins(claims, pins_);
+  for (const CrossConnect old : old_pins) {
     if (is_pin(old)) continue;
     if (board_.ports().has(old)) board_.set_pinned(old, false);
     if (!is_scheduled(old)) board_.end_order(old);
-    const auto found = pending_.find(Port{sender(old.src), old.spine});
-    if (found != pending_.end() && found->second.dst == old.dst && !found->second.is_target)
-      ended.push_back(old);
   }
-  if (!ended.empty()) withdraw(ended);
-  for (const CrossConnect& pin : pins_) {
-    if (!is_pin(pin)) continue;
-    if (board_.ports().has(pin)) board_.set_pinned(pin, true);
-    const bool contested = pending_.contains(Port{sender(pin.src), pin.spine}) ||
-                           claimed_by_.contains(Port{receiver(pin.dst), pin.spine});
-    if (contested || !board_.ports().has(pin)) add_halves(now, pin);
+  for (const CrossConnect pin : pins_) {
+    if (is_pin(pin) && board_.ports().has(pin)) board_.set_pinned(pin, true);
   }
   swap_of_.clear();
   for (std::size_t place = 0; place < swaps_.size(); ++place) {
@@ -139,46 +77,38 @@ void Targets::advance(Effort& effort, bool paused) {
   constexpr std::int64_t kWorkPerTurn = 5;
   constexpr Duration kLongestPause = 200ms;
   paused_ = paused;
-  has_advanced_ = true;
-  if (queue_.empty()) return obstacles_.clear();
+  if (!waits()) return obstacles_.clear();
   if (effort.now >= next_pass_) {
-    turns_left_ = queued_before_pass_ = queue_.size();
+    turns_left_ = queued_before_pass_ = pending_.size();
     pass_began_ = effort.now;
     short_pairs_.reset();
   }
   for (; turns_left_ > 0 && !effort.spent(); --turns_left_) {
-    const Port key = queue_.front();
-    queue_.pop_front();
-    Pending& pending = pending_.at(key);
-    const CrossConnect circuit{key.spine, tor_of(key.side), pending.dst};
     effort.work += kWorkPerTurn;
-    if (try_draft(effort, circuit, pending)) {
-      effort.work += kWorkPerCircuit;
-      pending_.erase(key);
-      if (circuit.dst != kNoTor) claimed_by_.erase(Port{receiver(circuit.dst), circuit.spine});
-    } else {
-      queue_.push_back(key);
-    }
+    pending_.give_turn([&](CrossConnect circuit, Pending& pending) {
+      const bool drafted = try_draft(effort, circuit, pending);
+      effort.work += drafted ? kWorkPerCircuit : 0;
+      return drafted;
+    });
   }
   if (turns_left_ > 0) {
     next_pass_ = kNever;
     effort.resume_at(effort.now);
     return;
   }
-  oldest_wait_ = kNever;
-  for (const auto& [port, pending] : pending_) oldest_wait_ = std::min(oldest_wait_, pending.asked_at);
+  pending_.find_oldest_wait();
   // Each pass is followed by a pause, so that blocked targets do not keep the leader busy, however many.
-  const Duration wasted = queue_.size() == queued_before_pass_ ? effort.now - pass_began_ : 0s;
+  const Duration wasted = pending_.size() == queued_before_pass_ ? effort.now - pass_began_ : 0s;
   if (next_pass_ == kNever || next_pass_ <= effort.now)
     next_pass_ = effort.now + std::max(staging_.retry_after(), std::min(3 * wasted, kLongestPause));
-  if (!queue_.empty()) effort.resume_at(next_pass_);
+  if (waits()) effort.resume_at(next_pass_);
 }
 
 void Targets::flushed(SpineSet spines) {
   for_each_spine(spines, [&](Spine spine) { drafted_[spine] = 0; });
 }
 
-std::size_t Targets::left() const { return std::reduce(drafted_.begin(), drafted_.end(), pending_.size()); }
+std::size_t Targets::drafted() const { return std::reduce(drafted_.begin(), drafted_.end()); }
 
 SpineSet Targets::drafted_spines() const {
   SpineSet spines = 0;
@@ -188,21 +118,12 @@ SpineSet Targets::drafted_spines() const {
 }
 
 bool Targets::awaits(TorPair pair) const {
-  return std::ranges::any_of(std::views::iota(Spine{0}, board_.spines()), [&](Spine spine) {
-    const auto found = pending_.find(Port{sender(pair.src), spine});
-    return found != pending_.end() && found->second.dst == pair.dst;
-  });
-}
-
-bool Targets::displaces(CrossConnect old) const {
-  return std::ranges::any_of(board_.ports().halves(old), [&](CrossConnect half) {
-    const auto found = pending_.find(Port{sender(half.src), half.spine});
-    return found != pending_.end() ? found->second.dst != half.dst : claimant(half.dst, half.spine) != kNoTor;
-  });
+  return std::ranges::any_of(std::views::iota(Spine{0}, board_.spines()),
+                             [&](Spine spine) { return pending_.has({spine, pair.src, pair.dst}); });
 }
 
 void Targets::list(std::vector<HeldChange>& held) const {
-  for (const auto& [port, pending] : pending_) {
+  for (const auto& [port, pending] : pending_.all()) {
     const Change change{board_.draft().id_of(port.spine), tor_of(port.side), pending.dst};
     held.push_back({.change = change, .since = pending.since, .wait = pending.wait});
     const CrossConnect circuit{port.spine, change.src, change.dst};
@@ -232,9 +153,8 @@ std::optional<Move> Targets::evictions_for(const Move& made) const {
     if (staging_.forced(old) && !is_pin(old) && !is_sibling) return kEmpty;
     if (swap != nullptr && std::ranges::binary_search(swap->old, old)) return kEmpty;
     for (const auto [spine, src, dst] : ports.halves(old)) {
-      const auto found = pending_.find(Port{sender(src), spine});
-      if (found != pending_.end()) return found->second.dst == dst ? kLocked : kFreed;
-      if (claimant(dst, spine) != kNoTor) return kFreed;
+      if (const Pending* next = pending_.at(src, spine)) return next->dst == dst ? kLocked : kFreed;
+      if (pending_.wants_receiver(dst, spine)) return kFreed;
     }
     if (paused_) return kLocked;
     // What the same schedule has just made is idle, and would otherwise be the cheapest.
@@ -262,8 +182,7 @@ const Targets::Swap* Targets::swap_of(CrossConnect circuit) const {
 
 // Of a link, only one half is.
 bool Targets::is_unmade(CrossConnect circuit) const {
-  const auto found = pending_.find(Port{sender(circuit.src), circuit.spine});
-  return found != pending_.end() && found->second.dst == circuit.dst && !board_.ports().has(circuit) &&
+  return pending_.has(circuit) && !board_.ports().has(circuit) &&
          (!board_.ports().duplex() || circuit.src < circuit.dst);
 }
 
@@ -274,19 +193,9 @@ bool Targets::is_drained(CrossConnect circuit) const {
                circuit.spine);
 }
 
-bool Targets::is_pin(CrossConnect circuit) const {
-  const auto found = pinned_peer_.find(Port{sender(circuit.src), circuit.spine});
-  return found != pinned_peer_.end() && found->second == circuit.dst;
-}
-
 bool Targets::is_scheduled(CrossConnect circuit) const {
   const auto found = scheduled_.find(Port{sender(circuit.src), circuit.spine});
   return found != scheduled_.end() && found->second == circuit.dst;
-}
-
-bool Targets::crosses_pin(CrossConnect circuit) const {
-  return !is_pin(circuit) && (pinned_peer_.contains(Port{sender(circuit.src), circuit.spine}) ||
-                              pinned_peer_.contains(Port{receiver(circuit.dst), circuit.spine}));
 }
 
 bool Targets::touches_stale(const Move& made, const Move& displaced) const {
@@ -305,25 +214,15 @@ bool Targets::awaits_replacement(CrossConnect old) const {
   if ((ports.spines_of(old.pair()) & board_.working(old.src) & ~board_.draft().lit(old.src)) != 0)
     return true;
   return std::ranges::any_of(std::views::iota(Spine{0}, board_.spines()), [&](Spine spine) {
-    const auto found = pending_.find(Port{sender(old.src), spine});
-    return found != pending_.end() && found->second.dst == old.dst &&
-           is_guess(ports.cost(sender(old.src), spine)) && is_guess(ports.cost(receiver(old.dst), spine));
+    return pending_.has({spine, old.src, old.dst}) && is_guess(ports.cost(sender(old.src), spine)) &&
+           is_guess(ports.cost(receiver(old.dst), spine));
   });
 }
 
 bool Targets::leaves_a_port_empty(CrossConnect old) const {
   if (!paused_ && board_.fabric().planner.policy == Policy::kAdaptive) return false;  // It lights a filler.
-  const auto next = pending_.find(Port{sender(old.src), old.spine});
-  return next == pending_.end() || next->second.dst == kNoTor || claimant(old.dst, old.spine) == kNoTor;
-}
-
-void Targets::enqueue(Time now, CrossConnect circuit) {
-  const Port key = Port{sender(circuit.src), circuit.spine};
-  oldest_wait_ = std::min(oldest_wait(), now);
-  const bool inherited = now == kLongAgo && !has_advanced_;
-  const Pending pending{.dst = circuit.dst, .since = now, .was_held = inherited, .is_inherited = inherited};
-  if (pending_.insert_or_assign(key, pending).second) queue_.push_back(key);
-  next_pass_ = Time::min();
+  const Pending* next = pending_.at(old.src, old.spine);
+  return next == nullptr || next->dst == kNoTor || !pending_.wants_receiver(old.dst, old.spine);
 }
 
 // Whether the leader misses word of a circuit that nobody has said is out of use. Other switches may say that
@@ -479,8 +378,12 @@ Move Targets::admit(Effort& effort, const Move& made, Pending& pending) {
       std::ranges::any_of(displaced, [&](CrossConnect old) { return has_resumed(effort.now, old.pair()); });
   const bool empties =
       std::ranges::any_of(displaced, [&](CrossConnect old) { return leaves_a_port_empty(old); });
-  const bool admitted = staging_.admit(effort.now, {move.data(), move.size()}, pending.since,
-                                       Mover::kOperator, {pending.asked_at, own, resumed, empties});
+  const bool admitted =
+      staging_.admit(effort.now, {move.data(), move.size()}, pending.since, Mover::kOperator,
+                     {.asked_at = pending.asked_at,
+                      .follows_own_step = own,
+                      .has_resumed = resumed,
+                      .empties_a_port = empties});
   effort.work += staging_.take_work();
   if (admitted) {
     std::ranges::for_each(displaced, [&](CrossConnect old) { note_taken(old); });
@@ -501,7 +404,7 @@ bool Targets::draft(Effort& effort, CrossConnect circuit, Pending& pending) {
     const auto unmade = [&](CrossConnect fresh) { return is_unmade(fresh); };
     const auto first = std::ranges::find_if(swap->fresh, unmade);
     if (first != swap->fresh.end() && *first != circuit) {
-      pending.wait = pending_.at(Port{sender(first->src), first->spine}).wait;
+      pending.wait = pending_.at(first->src, first->spine)->wait;
       return false;
     }
     if (first != swap->fresh.end())

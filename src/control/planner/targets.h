@@ -1,38 +1,26 @@
 // An operator's targets and pins, on their way into the draft.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <set>
 #include <span>
 #include <vector>
 
 #include "control/planner/effort.h"
+#include "control/planner/pending_changes.h"
 #include "control/planner/staging.h"
 
 namespace heliostat::planning {
 
-// However staging orders them, targets end in the wiring that applying them in turn would give, except
-// that a target never displaces a pin. Each half of a duplex link is a pending change, and whichever has its
-// turn first drafts the link.
+// However staging orders them, steps end in the wiring that applying them in turn would give, except that a
+// step never displaces a pin. Whichever half of a duplex link has its turn first drafts the link.
 class Targets {
  public:
-  // As PinSwap.
-  struct Swap {
-    std::vector<CrossConnect> old;
-    std::vector<CrossConnect> fresh;
-  };
-
   Targets(Board& board, Ledger& ledger, Staging& staging, const CircuitFaults& faults)
       : board_(board), ledger_(ledger), staging_(staging), faults_(faults) {}
 
-  // As the planner's begin_targets().
-  void begin(std::span<const CrossConnect> earlier);
-  void add(Time now, CrossConnect circuit);
-  // Forgets the changes that wait at these transmit ports, but no pins.
-  void withdraw(std::span<const CrossConnect> ports);
-  void set_pins(Time now, std::vector<CrossConnect> pins, std::vector<Swap> swaps);
+  // Takes the locks and steps of a new table.
+  void take(const Claims& before, const Claims& claims);
   // Call just before the board takes the rows.
   void note_pauses(Time now, std::span<const RowView> rows);
   // Drafts what staging admits.
@@ -40,40 +28,31 @@ class Targets {
   void look_again() { next_pass_ = turns_left_ > 0 ? next_pass_ : Time::min(); }
   void flushed(SpineSet spines);
 
-  // Changes that no stage has carried yet.
-  [[nodiscard]] std::size_t left() const;
+  // As in Carried.
+  [[nodiscard]] std::size_t left() const { return pending_.size() + drafted(); }
+  [[nodiscard]] std::size_t steps_left() const { return pending_.steps() + drafted(); }
   // Those on which the draft holds such a change.
   [[nodiscard]] SpineSet drafted_spines() const;
   [[nodiscard]] bool awaits(TorPair pair) const;
   // Whether a change that waits takes one of the circuit's ports.
-  [[nodiscard]] bool displaces(CrossConnect old) const;
+  [[nodiscard]] bool displaces(CrossConnect old) const { return pending_.displaces(old); }
   [[nodiscard]] bool swaps_out(CrossConnect old) const {
     return std::ranges::any_of(swaps_,
                                [&](const Swap& swap) { return std::ranges::binary_search(swap.old, old); });
   }
-  [[nodiscard]] bool waits() const { return !pending_.empty(); }
+  [[nodiscard]] bool waits() const { return pending_.size() > 0; }
   // No later than when the oldest of those that wait was asked for, or kNever.
-  [[nodiscard]] Time oldest_wait() const { return waits() ? oldest_wait_ : kNever; }
+  [[nodiscard]] Time oldest_wait() const { return pending_.oldest_wait(); }
   void list(std::vector<HeldChange>& held) const;
 
  private:
-  template <class T>
-  using PortMap = boost::unordered_flat_map<Port, T>;
+  using Obstacle = PendingChanges::Obstacle;
+  using Pending = PendingChanges::Pending;
 
-  struct Obstacle {
-    CrossConnect circuit;
-    Time missed_until;  // By then the policy has had its turn to put it back.
-    int of_pair = 0;    // How many circuits its pair had.
-  };
-  struct Pending {
-    TorId dst;
-    Time since;
-    Time asked_at = since;  // kLongAgo if that was before this planner began.
-    Wait wait = Wait::kTurn;
-    bool is_target = false;           // A target has asked for it, and not only a pin.
-    bool was_held = false;            // By its traffic or a fault, for longer than a step may be late.
-    bool is_inherited = false;        // An earlier planner had it, and knew its obstacles.
-    std::vector<Obstacle> obstacles;  // Those that held its ports or fibres when it last found no room.
+  // As PinSwap.
+  struct Swap {
+    std::vector<CrossConnect> old;
+    std::vector<CrossConnect> fresh;
   };
 
   // Of a pair, since the schedule last gave it a circuit.
@@ -83,14 +62,15 @@ class Targets {
     Time resumed_at = kLongAgo;
   };
 
+  void begin_schedule(std::span<const CrossConnect> earlier);
+  void take_locks(const Claims& claims);
+  [[nodiscard]] std::size_t drafted() const;
   [[nodiscard]] bool has_resumed(Time now, TorPair pair) const;
-  [[nodiscard]] bool is_pin(CrossConnect circuit) const;
+  [[nodiscard]] bool is_pin(CrossConnect circuit) const { return pending_.is_pin(circuit); }
   [[nodiscard]] bool is_scheduled(CrossConnect circuit) const;
-  [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
   [[nodiscard]] bool touches_stale(const Move& made, const Move& displaced) const;
   [[nodiscard]] bool awaits_replacement(CrossConnect old) const;
   [[nodiscard]] bool leaves_a_port_empty(CrossConnect old) const;
-  [[nodiscard]] TorId claimant(TorId dst, Spine spine) const;
   // Null if it is not the new circuit of one.
   [[nodiscard]] const Swap* swap_of(CrossConnect circuit) const;
   [[nodiscard]] bool is_unmade(CrossConnect circuit) const;
@@ -98,9 +78,6 @@ class Targets {
   [[nodiscard]] std::optional<Move> evictions_for(const Move& made) const;
   [[nodiscard]] Move displaced_by(const Move& made) const;
   [[nodiscard]] bool is_drained(CrossConnect circuit) const;
-  void add_halves(Time now, CrossConnect circuit);
-  void add_half(Time now, CrossConnect circuit);
-  void enqueue(Time now, CrossConnect circuit);
   [[nodiscard]] bool may_carry_unheard(CrossConnect old) const;
   [[nodiscard]] bool is_replaced(CrossConnect old) const;
   void note_taken(CrossConnect old);
@@ -121,16 +98,12 @@ class Targets {
   Staging& staging_;
   const CircuitFaults& faults_;
   bool paused_ = true;
-  bool has_advanced_ = false;
   std::vector<CrossConnect> pins_;
   std::vector<Swap> swaps_;
-  std::map<CrossConnect, std::size_t> swap_of_;  // By new circuit, a place among those.
-  PortMap<TorId> pinned_peer_;                   // For both ports of each pin.
-  PortMap<TorId> scheduled_;                     // By transmit port: what the schedule has made.
-  PortMap<Pending> pending_;                     // By transmit port.
-  PortMap<TorId> claimed_by_;   // The sender of the pending change that wants a receive port.
-  std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
-  std::size_t turns_left_ = 0;  // In this pass over the queue.
+  std::map<CrossConnect, std::size_t> swap_of_;       // By new circuit, a place among those.
+  boost::unordered_flat_map<Port, TorId> scheduled_;  // By transmit port: what the schedule has made.
+  PendingChanges pending_{board_};
+  std::size_t turns_left_ = 0;  // In this pass over those.
   std::map<TorPair, Pauses> pauses_;
   std::set<CrossConnect> obstacles_;  // Of all pending changes, but for those that a change has displaced.
   std::multiset<TorPair> taken_unheard_;             // Once for each circuit, since the pair last got one.
@@ -139,7 +112,6 @@ class Targets {
   Time pass_began_;
   std::size_t queued_before_pass_ = 0;
   std::array<std::size_t, kSpinesInSet> drafted_{};
-  Time oldest_wait_ = kNever;
 };
 
 }  // namespace heliostat::planning

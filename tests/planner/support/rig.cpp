@@ -49,14 +49,64 @@ void Rig::target(const std::vector<Link>& links) {
   std::vector<Change> changes;
   changes.reserve(links.size());
   for (const Link& link : links) changes.push_back({spine(link.spine), TorId(link.src), TorId(link.dst)});
-  planner().claim(claimed::Target{now_, changes});
+  intents_.add(0, changes, true);
+  withhold_steps(false);
 }
 
-void Rig::pin(const std::vector<Link>& links) {
-  std::vector<Circuit> pins;
-  pins.reserve(links.size());
-  for (const Link& link : links) pins.push_back(circuit(link));
-  planner().claim(claimed::Pins{now_, pins});
+void Rig::withhold_steps(bool withheld) {
+  std::vector<StepClaim> steps;
+  for (const auto& [change, step, state] : intents_.open()) {
+    steps.push_back({change, intents_.asked_at(change.spine, change.src),
+                     withheld && intents_.waits(change.spine, change.src)});
+  }
+  claims_.steps = {std::make_shared<const std::vector<StepClaim>>(std::move(steps))};
+  give_claims();
+}
+
+void Rig::cancel_steps() {
+  intents_.clear();
+  ++claims_.schedule;
+  withhold_steps(false);
+}
+
+void Rig::pin(const std::vector<Link>& links, bool inherited) {
+  claims_.locks = std::make_shared<const Locks>(Locks{circuits_of_links(links)});
+  claims_.inherited = inherited;
+  give_claims();
+}
+
+void Rig::pause(bool paused) {
+  claims_.paused = paused;
+  give_claims();
+}
+
+void Rig::drain(DrainSet drains) {
+  claims_.drains = std::move(drains);
+  give_claims();
+}
+
+void Rig::restart(SpineId spine) {
+  claims_.restart = {spine, now_};
+  give_claims();
+}
+
+void Rig::let_go(const std::vector<Link>& links) {
+  claims_.let_go = circuits_of_links(links);
+  give_claims();
+}
+
+std::vector<Circuit> Rig::circuits_of_links(const std::vector<Link>& links) const {
+  std::vector<Circuit> all;
+  all.reserve(links.size());
+  for (const Link& link : links) all.push_back(circuit(link));
+  return all;
+}
+
+void Rig::give_claims() {
+  ++claims_.version;
+  claims_.at = now_;
+  planner().claim(std::make_shared<const Claims>(claims_));
+  claims_.inherited = false;
 }
 
 Planner& Rig::planner() {
@@ -65,6 +115,8 @@ Planner& Rig::planner() {
 }
 
 void Rig::fail_over() {
+  intents_.clear();
+  claims_ = {};
   planner_ = make_planner(fabric_, wiring_, now_);
   report(std::vector(rows_));
 }
@@ -108,6 +160,7 @@ void Rig::step() {
     lighting_.emplace_back(now_ + fabric_.demand_aware.reconfiguration,
                            Circuit{change.spine, change.src, change.dst});
   }
+  intents_.staged(plan.stage.changes);
   stages_.push_back({now_, std::move(plan.stage)});
   if (fabric_.demand_aware.duplex || !cabling_.plain()) check_equipment();
 }

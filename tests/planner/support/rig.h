@@ -4,6 +4,7 @@
 #include <deque>
 #include <initializer_list>
 
+#include "control/controller/state/intents.h"
 #include "control/planner/planner.h"
 
 namespace heliostat {
@@ -37,11 +38,18 @@ class Rig {
   void report(const DemandRow& row) { report(std::span(&row, 1)); }
   // In one message.
   void report(std::span<const DemandRow> rows);
+  // Each of these gives the planner a new table of claims. The first adds a step, as the log would.
   void target(const std::vector<Link>& links);
-  void pin(const std::vector<Link>& links);
+  void withhold_steps(bool withheld);
+  void cancel_steps();
+  void pin(const std::vector<Link>& links, bool inherited = false);
+  void pause(bool paused = true);
+  void drain(DrainSet drains);
+  void restart(SpineId spine);
+  void let_go(const std::vector<Link>& links);
   // Counts as news.
   Planner& planner();
-  // Replaces the planner, as a new leader would.
+  // Replaces the planner, as a new leader would. It has no claims at first.
   void fail_over();
 
   void run(Duration span);
@@ -71,6 +79,8 @@ class Rig {
   }
 
  private:
+  [[nodiscard]] std::vector<Circuit> circuits_of_links(const std::vector<Link>& links) const;
+  void give_claims();
   void step();
   void check_equipment() const;
 
@@ -80,6 +90,8 @@ class Rig {
   Time next_plan_ = kStart;
   std::vector<DemandRow> rows_;
   Wiring wiring_;
+  Intents intents_{fabric_, wiring_};
+  Claims claims_;
   std::unique_ptr<Planner> planner_;
   std::vector<TimedStage> stages_;
   std::size_t connections_ = 0;

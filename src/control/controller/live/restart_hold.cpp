@@ -2,7 +2,8 @@
 
 namespace heliostat {
 
-std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Planner* planner) {
+std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Planner* planner,
+                             const Claims& claims) {
   if (spine_ && client != client_)
     return fmt::format("another command is restarting {}", node_of(*spine_).name());
   spine_ = spine;
@@ -10,17 +11,11 @@ std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Plann
   asked_at_ = now;
   if (planner == nullptr) return "the leader is not planning, and so cannot tell whether its traffic fits";
   const Sparing found = planner->progress().sparing;
-  if (told_ != spine || found.asked_at != told_at_)
+  if (claims.restart != Restart{spine, found.asked_at})
     return "the leader has yet to see whether its traffic fits";
   if (found.senders == 0) return "";
   return fmt::format("the traffic of ToR {}{} does not fit on the other spines", found.example,
                      found.senders > 1 ? fmt::format(" and {} more", found.senders - 1) : "");
-}
-
-void RestartHold::advance(Time now, Planner* planner) {
-  if (now >= asked_at_ + kLasts) spine_.reset();
-  if (planner == nullptr || told_ == spine_) return;
-  planner->claim(claimed::Restart{told_at_ = now, told_ = spine_});
 }
 
 }  // namespace heliostat

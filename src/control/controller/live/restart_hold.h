@@ -12,23 +12,22 @@ class RestartHold {
   // Longer than a switch takes to shed its traffic once the client has stopped asking.
   static constexpr Duration kLasts = 3s;
 
-  // Empty if the switch may restart now. Else why not.
-  std::string ask(Time now, NodeId client, SpineId spine, const Planner* planner);
+  // Empty if the switch may restart now. Else why not. `claims` are the last that the planner was given.
+  std::string ask(Time now, NodeId client, SpineId spine, const Planner* planner, const Claims& claims);
   void client_left(NodeId client) {
     if (client == client_) spine_.reset();
   }
+  // Lets the hold lapse.
+  void advance(Time now) {
+    if (now >= asked_at_ + kLasts) spine_.reset();
+  }
+  [[nodiscard]] std::optional<SpineId> spine() const { return spine_; }
   [[nodiscard]] bool is_held() const { return spine_.has_value(); }
-
-  void planner_started() { told_.reset(); }
-  // Lets the hold lapse, and tells the planner, which may be null, of any change.
-  void advance(Time now, Planner* planner);
 
  private:
   std::optional<SpineId> spine_;
   NodeId client_;
   Time asked_at_;
-  std::optional<SpineId> told_;
-  Time told_at_;
 };
 
 }  // namespace heliostat

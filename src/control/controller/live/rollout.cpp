@@ -5,7 +5,6 @@
 #include "base/overloaded.h"
 #include "control/controller/live/stage_order.h"
 #include "control/controller/requests/request_checks.h"
-#include "control/controller/reservations/swap_order.h"
 #include "control/controller/state/stored_form.h"
 
 namespace heliostat {
@@ -31,8 +30,7 @@ Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state
       planners_(planners),
       planned_with_(state.fabric()),
       target_open_(state.intents().open_count() > 0),
-      paused_(state.facts().paused),
-      executor_(state, switches),
+      executor_({site, state, demand, switches}),
       player_({site, state, demand, switches}, executor_.gate(), proposer, progress_at, std::move(date)),
       staged_({site, state, demand, switches}) {}
 
@@ -61,81 +59,40 @@ void Rollout::carry_out_restore(Time now) {
 }
 
 void Rollout::committed(Time now, const Entry& entry) {
+  executor_.committed(now, entry);
   std::visit(Overloaded{
                  [&](const StageEntry& staged) {
                    count_committed();
                    if (following_) planner_->observe(seen::ForeignStage{now, staged.stage.changes});
-                   if (builds_a_misfit(staged.stage) || any_job_swaps()) renew_locked(now);
                    staged.step ? player_.step_committed(now, staged.stage.changes, true)
                                : player_.stage_committed(now, staged.stage.changes);
                  },
                  [&](const TargetEntry& target) {
                    count_target_entry();
-                   executor_.step_committed(now, target);
                    player_.step_committed(now, target.changes, false);
                  },
                  [&](const TargetReachedEntry&) { count_target_entry(); },
                  [&](const ScheduleEntry& apply) { take_schedule(now, apply); },
-                 [&](const SettingEntry& setting) {
-                   const auto* pins = std::get_if<SetPins>(&setting.change);
-                   if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
-                   renew_locked(now);
-                 },
-                 [&](const ReservationEntry& reserved) {
-                   if (!reserved.change.empty()) renew_locked(now);
-                   if (!reserved.change.empty()) held_for_jobs_ = false;
-                 },
+                 [&](const ReservationEntry& reserved) { held_for_jobs_ &= reserved.change.empty(); },
                  [&](const RestoreEntry& restore) {
-                   if (planned_with_.planner != state_.fabric().planner) stop_planner();
-                   renew_locked(now);
-                   tell_drains(now);
-                   drain_earlier_moves();
+                   follow_settings();
                    take_schedule(now, restore.wiring);
                  },
-                 [&](const DrainEntry& drain) {
-                   if (drain.change.drained) drain_earlier_moves();
-                   if (any_job_swaps() || !misfits_.empty()) renew_locked(now);
-                   tell_drains(now);
-                   // A forced drain may have removed a job's circuit that had nowhere else to go.
-                   if (planner_ && !drain.change.drained && pin_waits()) tell_pins(now);
-                 },
-                 [&](const RoomEntry&) { tell_room_waits(now); },
-                 [&](const FabricEntry&) {
-                   if (planned_with_.planner != state_.fabric().planner) stop_planner();
-                   tell_room_waits(now);
-                 },
+                 [&](const FabricEntry&) { follow_settings(); },
                  [](const auto&) {},
              },
              entry);
-  paused_ = state_.facts().paused;
+}
+
+void Rollout::follow_settings() {
+  if (planned_with_.planner != state_.fabric().planner) stop_planner();
 }
 
 void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
-  const bool withdrew = executor_.schedule_began();
-  if (std::exchange(target_open_, false) || withdrew) drain_earlier_moves();
-  if (state_.facts().paused && !paused_) {
-    drain_earlier_moves();
-    if (planner_) tell_paused(true);  // Ahead of the first step.
-  }
+  target_open_ = false;
   player_.begin(now, entry);
   no_fibre_.reset();
   job_in_way_.reset();
-}
-
-void Rollout::tell_paused(bool paused) {
-  if (std::exchange(told_paused_, paused) != paused) planner_->claim(claimed::Paused{paused});
-}
-
-void Rollout::tell_pins(Time now) { planner_->claim(claimed::Pins{now, locked_, swaps_}); }
-
-void Rollout::tell_drains(Time now) {
-  if (planner_) planner_->claim(claimed::Drains{now, state_.facts().drains});
-  tell_room_waits(now);
-}
-
-void Rollout::tell_room_waits(Time now) {
-  if (planner_)
-    planner_->claim(claimed::RoomForDrains{now, state_.facts().orders_count, state_.room_waits()});
 }
 
 RoomVerdict Rollout::room_verdict() const {
@@ -144,36 +101,9 @@ RoomVerdict Rollout::room_verdict() const {
   return found.orders_count == state_.facts().orders_count ? std::move(found.room) : RoomVerdict();
 }
 
-void Rollout::renew_locked(Time now) {
-  if (!misfits_.empty()) misfits_ = locked_misfits(site_, state_);  // No request adds one.
-  auto [locked, swaps] = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
-  if (locked_ == locked && swaps_ == swaps) return;
-  swaps_ = std::move(swaps);
-  std::vector<Circuit> freed;
-  std::ranges::set_difference(locked_, locked, std::back_inserter(freed));
-  const bool gains = locked.size() + freed.size() > locked_.size();
-  locked_ = std::move(locked);
-  executor_.locked_changed();
-  if (planner_) tell_pins(now);
-  if ((!freed.empty() && executor_.unpinned(freed)) || gains) drain_earlier_moves();
-}
-
-// A one-way pin fits a duplex fabric once a step has made its link.
-bool Rollout::builds_a_misfit(const Stage& stage) const {
-  return !misfits_.empty() && std::ranges::any_of(stage.changes, [&](const Change& change) {
-    const Circuit made{change.spine, change.src, change.dst};
-    return std::ranges::binary_search(misfits_, made, {}, &Misfit::circuit);
-  });
-}
-
-bool Rollout::any_job_swaps() const {
-  return std::ranges::any_of(state_.reservations().standing(), &Reservation::is_rearranging);
-}
-
 void Rollout::count_committed() {
   if (--uncommitted_ == 0) staged_.all_committed();
   if (orphans_ > 0) --orphans_;
-  if (until_pins_commit_ > 0) --until_pins_commit_;
 }
 
 void Rollout::count_target_entry() {
@@ -197,26 +127,23 @@ Time Rollout::steps_yield_until(Time now) {
   return due <= now ? due + site_.fabric.flight_time() - 1ms : kLongAgo;
 }
 
-// A pause, a pin, a drain or a cancel is done only once the moves before it have committed. Those of a
-// rollout by whole spines may wait for many periods, so they are thrown away.
-void Rollout::drain_earlier_moves() {
-  if (planned_with_.planner.by_whole_spines()) stop_planner();
-  draining_ = planner_ != nullptr;
-}
-
 Time Rollout::advance(Time now) {
   const CommittedFacts& facts = state_.facts();
   staged_.count_some();
   const bool by_script = scripted(now);
   choose_planner(now, by_script);
+  restart_.advance(now);
+  if (executor_.advance(now, restart_.spine(), staged_)) {
+    // A pause, a pin, a drain or a cancel is done only once the moves before it have committed. Those of a
+    // rollout by whole spines may wait for many periods, so they are thrown away with its planner.
+    awaited_claims_ = executor_.claims().version;
+    if (planned_with_.planner.by_whole_spines()) {
+      stop_planner();
+      return now;
+    }
+  }
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
-  // What a rollout by whole spines has drafted may wait for many periods, and goes only with its planner.
-  if (executor_.advance(now, staged_) && planned_with_.planner.by_whole_spines()) {
-    stop_planner();
-    return now;
-  }
-  restart_.advance(now, planner_.get());
   demand_.want_exact_rates(restart_.is_held() || !state_.room_waits().empty() || now < exact_from_);
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
@@ -236,22 +163,19 @@ Time Rollout::advance(Time now) {
 bool Rollout::scripted(Time now) {
   const CommittedFacts& facts = state_.facts();
   if (!facts.schedule || !facts.schedule->schedule.staged) return false;
-  const bool has_work = !facts.paused || !facts.drains.empty() || pin_waits() || restart_.is_held();
+  const bool has_work =
+      !facts.paused || !facts.drains.empty() || executor_.lock_waits() || restart_.is_held();
   if (player_.has_steps_in_flight() || !has_work) return true;
   // One that follows the steps would not serve the policy.
   const bool stays = planner_ && !following_ && !facts.paused;
   return player_.due(now) <= now + (stays ? 0s : kShortestPlanning);
 }
 
-bool Rollout::pin_waits() const {
-  return std::ranges::any_of(locked_, [&](const Circuit& pin) { return !state_.wiring().has(pin); });
-}
-
 // A planner starts from the committed wiring, so the stages of the one before it must have committed. One
 // that follows a staged schedule hears of its steps as they commit, and so need not wait for those.
 void Rollout::choose_planner(Time now, bool by_script) {
-  const bool wanted = state_.facts().halted.empty() &&
-                      (!by_script || state_.drain_awaits_planner() || pin_waits() || restart_.is_held());
+  const bool wanted = state_.facts().halted.empty() && (!by_script || state_.drain_awaits_planner() ||
+                                                        executor_.lock_waits() || restart_.is_held());
   if (!wanted || following_ != by_script || for_real_tors_ != demand_.has_real_tors()) stop_planner();
   if (!wanted || planner_) return;
   if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;
@@ -265,7 +189,7 @@ std::optional<Stage> Rollout::stage_of(Time now, const ScheduleStep& step) {
   if (no_fibre_ && now < fibres_counted_until_) return std::nullopt;
   // A large step takes milliseconds to judge, so one that is blocked is not judged in every turn.
   fibres_counted_until_ = player_.has_steps_in_flight() ? now : now + site_.fabric.control.stuck_after;
-  const bool forced = executor_.forces_schedule() && no_fibre_ && now >= no_fibre_->since + kBlockedAfter;
+  const bool forced = executor_.force().of_schedule() && no_fibre_ && now >= no_fibre_->since + kBlockedAfter;
   std::expected<Stage, Change> stage =
       staged_.stage_of(step, !player_.has_steps_in_flight() && (!state_.facts().paused || forced));
   if (!stage) {
@@ -327,7 +251,6 @@ Time Rollout::plan(Time now) {
   if (now < plan_from_) return plan_from_;
   if (uncommitted_ >= kMostUncommitted) return kNever;
   Time next = kNever;
-  tell_paused(following_ || state_.facts().paused);
   if (!being_planned_) {
     Plan plan = planner_->plan(now);
     next = plan.next;
@@ -364,12 +287,11 @@ Time Rollout::plan(Time now) {
         std::max(being_planned_->planned_at + (behind_ ? 0s : site_.fabric.control.batch), now + 1us);
     propose(*std::exchange(being_planned_, std::nullopt));
   }
-  if (draining_ && !planner_->progress().holds_earlier_moves) {
-    draining_ = false;
+  if (awaited_claims_ && planner_->progress().carried.version >= awaited_claims_) {
+    awaited_claims_.reset();
     orphans_ = uncommitted_;
   }
-  if (target_open_ && executor_.has_offered_all() && !player_.has_steps_in_flight() &&
-      is_target_reached(now)) {
+  if (target_open_ && !player_.has_steps_in_flight() && executor_.has_carried_all_steps()) {
     target_open_ = false;
     propose(TargetReachedEntry{});
   }
@@ -383,33 +305,10 @@ std::vector<Circuit> Rollout::take_unneeded(Time planned_at) {
   return listed ? std::move(listed.mapped()) : std::vector<Circuit>();
 }
 
-// The planner counts waiting pins too, which are no part of the target. It must have nothing else left: the
-// wiring also matches the target just before one step moves a port and the next moves it back.
-bool Rollout::is_target_reached(Time now) {
-  const std::size_t left = planner_->progress().target_left;
-  if (left == 0) return true;
-  if (target_entries_ > 0 || until_pins_commit_ > 0 || now < compare_target_from_) return false;
-  compare_target_from_ = now + site_.fabric.control.stuck_after;
-  const auto waits = [&](const Circuit& pin) { return !state_.wiring().has(pin); };
-  if (std::cmp_not_equal(left, std::ranges::count_if(locked_, waits))) return false;
-  // Planning may have moved a port since a stage carried its change. A stage that the planner has yet to
-  // return counts as one change too, so all that it has left must be seen waiting.
-  const bool may_have_moved =
-      !state_.facts().paused &&
-      std::cmp_equal(left, std::ranges::count(*planner_->progress().held, false, &HeldChange::for_drain));
-  return std::ranges::all_of(state_.intents().open(), [&](const Intent& intent) {
-    const auto [spine, src, dst] = intent.change;
-    return may_have_moved ? !state_.intents().waits(spine, src) : state_.wiring()[spine].dst_of(src) == dst;
-  });
-}
-
 void Rollout::propose(const Entry& entry) {
   ++uncommitted_;
   if (const auto* staged = std::get_if<StageEntry>(&entry)) {
     if (!staged->step) player_.stage_proposed(staged->proposed_at, target_open_);
-    for (const auto& [spine, src, dst] : staged->stage.changes) {
-      if (state_.is_locked({spine, src, dst})) until_pins_commit_ = uncommitted_;
-    }
     staged_.proposed(staged->stage);
   } else {
     ++target_entries_;
@@ -423,18 +322,10 @@ void Rollout::start_planner(Time now) {
   // Each real ToR chooses for itself whether it relays, so the planner must not count on any.
   if (for_real_tors_) planned_with_.data_plane.relay_over_circuits = false;
   planner_ = planners_(planned_with_, state_.wiring(), now);
-  told_paused_ = false;
-  tell_paused(following_ || state_.facts().paused);
   planner_->observe(seen::TrialsPossible{!for_real_tors_});
   knows_switches_ = false;
-  restart_.planner_started();
   demand_.feed(now, planner_.get());
-  auto [locked, swaps] = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
-  locked_ = std::move(locked);
-  swaps_ = std::move(swaps);
-  tell_pins(kLongAgo);
-  if (!state_.facts().drains.empty()) tell_drains(now);
-  executor_.attach(planner_.get());
+  executor_.attach(planner_.get(), following_);
   target_open_ = state_.intents().open_count() > 0;
 }
 
@@ -446,7 +337,8 @@ void Rollout::stop_planner() {
   planner_.reset();
   being_planned_.reset();
   overload_ = {};
-  draining_ = following_ = false;
+  following_ = false;
+  awaited_claims_.reset();
   entries_ahead_.reset();
 }
 
@@ -517,7 +409,7 @@ BlockedChanges Rollout::blocked(Time now, std::size_t most) const {
     blocked.add(no_fibre_->change, [] { return std::string(reason_of(Wait::kNoFibre)); });
   if (job_in_way_ && now >= job_in_way_since_ + kBlockedAfter)
     blocked.add(job_in_way_->change, [&why = job_in_way_->why] { return why; });
-  for (const Misfit& misfit : misfits_)
+  for (const Misfit& misfit : executor_.misfits())
     blocked.add({misfit.circuit.spine, misfit.circuit.src, misfit.circuit.dst}, [&] { return misfit.why; });
   return blocked;
 }

@@ -7,7 +7,6 @@
 #include "control/controller/live/overload_watch.h"
 #include "control/controller/live/rest_keeper.h"
 #include "control/controller/live/restart_hold.h"
-#include "control/controller/requests/equipment.h"
 #include "control/controller/requests/executor.h"
 #include "control/controller/requests/schedule_player.h"
 #include "control/controller/requests/staged_steps.h"
@@ -59,7 +58,7 @@ class Rollout {
 
   // As RestartHold's.
   std::string spare_switch(Time now, NodeId client, SpineId spine) {
-    return restart_.ask(now, client, spine, planner_.get());
+    return restart_.ask(now, client, spine, planner_.get(), executor_.claims());
   }
   void client_left(NodeId client) { restart_.client_left(client); }
 
@@ -83,7 +82,9 @@ class Rollout {
   // Whether the planner has a stage or other work in hand.
   [[nodiscard]] bool busy() const { return planner_ && (being_planned_ || behind_); }
   // Whether stages from before a pause or a pin, or of a planner that has been stopped, may still commit.
-  [[nodiscard]] bool winding_down() const { return draining_ || orphans_ > 0; }
+  [[nodiscard]] bool winding_down() const {
+    return executor_.is_outdated() || awaited_claims_ || orphans_ > 0;
+  }
   // Whether a circuit that a job was granted has yet to be built, and can be. Others may still go for it.
   // So they may for a planned move that a pause has yet to call off.
   [[nodiscard]] bool owes_jobs_circuits() const;
@@ -93,23 +94,14 @@ class Rollout {
   void count_target_entry();
   bool next_stage_waits();
   Time steps_yield_until(Time now);
-  void drain_earlier_moves();
+  void follow_settings();
   void take_schedule(Time now, const ScheduleEntry& entry);
-  void tell_drains(Time now);
-  void tell_room_waits(Time now);
-  void renew_locked(Time now);
-  void tell_paused(bool paused);
-  void tell_pins(Time now);
-  [[nodiscard]] bool builds_a_misfit(const Stage& stage) const;
-  [[nodiscard]] bool any_job_swaps() const;
   bool scripted(Time now);
-  [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
   std::optional<Stage> stage_of(Time now, const ScheduleStep& step);
   bool spares_jobs(Time now, const ScheduleStep& step);
   Time start_due_steps(Time now);
   Time plan(Time now);
-  bool is_target_reached(Time now);
   void propose(const Entry& entry);
   void start_planner(Time now);
   void stop_planner();
@@ -128,15 +120,13 @@ class Rollout {
   std::map<Time, std::vector<Circuit>> unneeded_;  // By when their stages were planned.
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
   bool more_ready_ = false;
-  bool told_paused_ = false;
   bool knows_switches_ = false;  // The planner does.
   Time plan_from_ = kLongAgo;
   Time exact_from_ = kLongAgo;  // The rates in the rows are exact from then, for a few report periods.
-  Time compare_target_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
-  std::size_t until_pins_commit_ = 0;  // The first of those, up to the last stage that has a pin.
-  std::size_t orphans_ = 0;            // Likewise, those for which winding_down() waits.
-  bool draining_ = false;              // The planner has yet to return some more.
+  std::size_t orphans_ = 0;  // The first of those, for which winding_down() waits.
+  // The planner has yet to return some more of them, until it has planned by this version of the claims.
+  std::optional<std::uint64_t> awaited_claims_;
   bool target_open_;  // A step has been proposed, and no entry yet that says that its intents were reached.
   std::size_t target_entries_ = 0;            // Of both kinds, that have not committed.
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
@@ -144,10 +134,6 @@ class Rollout {
   Time fibres_counted_until_ = kLongAgo;
   std::optional<BlockedChange> job_in_way_;  // Of the step that is due.
   Time job_in_way_since_;
-  bool paused_;                                                  // As of the last entry.
-  std::vector<Misfit> misfits_ = locked_misfits(site_, state_);  // Likewise. The planner never hears of them.
-  std::vector<Circuit> locked_ = locked_but_for(state_, misfits_);
-  std::vector<PinSwap> swaps_;
   std::optional<std::uint64_t> held_during_;
   bool held_for_jobs_ = false;
   Executor executor_;

@@ -216,7 +216,7 @@ bool DrainWatch::trial_is_broken() const {
 
 void DrainWatch::propose_room() {
   if (room_proposed_ || state_.room_waits().empty()) return;
-  RoomVerdict verdict{rollout_.executor().forced_drains(), RoomState::kFound};
+  RoomVerdict verdict{rollout_.executor().force().of_drains(), RoomState::kFound};
   std::erase_if(verdict.parts.parts, [&](const Drain& part) { return !state_.room_waits().has(part); });
   if (verdict.parts.empty() && trial_is_broken())
     verdict = {state_.room_waits().on_trial, RoomState::kAwaited};

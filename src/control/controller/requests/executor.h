@@ -1,19 +1,10 @@
 #pragma once
 
 #include "control/controller/requests/coming_steps.h"
-#include "control/controller/requests/removal_gate.h"
-#include "control/controller/requests/staged_steps.h"
+#include "control/controller/requests/derive_claims.h"
+#include "control/controller/requests/force.h"
 
 namespace heliostat {
-
-// What the clients who gave --force are waiting for.
-struct Forced {
-  bool schedule = false;  // The last one.
-  std::vector<Circuit> pins;
-  DrainSet drains;
-
-  friend bool operator==(const Forced&, const Forced&) = default;
-};
 
 // Counts every change, and lists the first ones.
 struct BlockedChanges {
@@ -26,37 +17,38 @@ struct BlockedChanges {
   }
 };
 
-// Carries out the committed intents for one leader.
+// Keeps one leader's planner supplied with the table of claims, and says which of them are blocked.
 //
 // An intent passes two gates on its way into a stage. At the first, RemovalGate says whether the circuits
-// that it counts on are lit, and no job may hold one of its ports. At the second, the planner says whether
-// the traffic that it displaces has another way. The planner is offered only intents that have committed and
-// that the first gate passes, and is made to forget any that stop doing so. It thus holds nothing that the
-// table lacks, and a new one can take over at any moment.
+// that it counts on are lit, and no job may hold one of its ports. The table marks those that fail as
+// withheld. At the second, the planner says whether the traffic that it displaces has another way.
 class Executor {
  public:
-  // The arguments outlive this.
-  Executor(const CommittedState& state, const SwitchLinks& switches);
+  explicit Executor(const LeaderView& view);
 
-  // Null detaches the planner. It must have been given the pins.
-  void attach(Planner* planner);
-  // Call these three right after the state has applied the entry. The first and the last return whether the
-  // planner may have drafted something that is no longer wanted.
-  bool schedule_began();
-  void step_committed(Time now, const TargetEntry& step);
-  bool unpinned(std::span<const Circuit> pins);
-  // Call before the planner hears of other locked circuits, as it would drop the intents that they cross.
-  void locked_changed();
-  void force(Forced forced);
-  [[nodiscard]] bool forces_schedule() const { return forced_.schedule; }
-  [[nodiscard]] const DrainSet& forced_drains() const { return forced_.drains; }
-  // Returns the same. `fibres` says what is in the way of a forced change.
-  bool advance(Time now, const StagedSteps& fibres);
+  // Null detaches the planner. `by_script` is as in LeaderHolds.
+  void attach(Planner* planner, bool by_script = false);
+  // Call right after the state has applied the entry.
+  void committed(Time now, const Entry& entry);
+  void follow_clients(const OpenRequests& requests);
+  // Gives the planner a new table if any claim may have changed. Call it before each plan. Returns whether a
+  // stage that was planned earlier may hold a move that the new table forbids. `fibres` says what is in the
+  // way of a forced change.
+  bool advance(Time now, std::optional<SpineId> restarting, const StagedSteps& fibres);
 
+  // The planner's last table, and whether an entry has committed since.
+  [[nodiscard]] const Claims& claims() const { return *claims_; }
+  [[nodiscard]] bool is_outdated() const { return planner_ != nullptr && outdated_; }
   [[nodiscard]] RemovalGate& gate() { return gate_; }
-  // Whether the planner has had every open intent.
-  [[nodiscard]] bool has_offered_all() const { return offered_ && withheld_.empty(); }
-  [[nodiscard]] bool has_judged_all() const;  // Of those that it has.
+  [[nodiscard]] const Force& force() const { return force_; }
+  // The locked circuits that this equipment cannot carry. The planner never hears of them.
+  [[nodiscard]] const std::vector<Misfit>& misfits() const { return misfits_; }
+  // Whether the committed wiring lacks one of the others.
+  [[nodiscard]] bool lock_waits() const;
+  // Whether the planner has returned a stage for each open intent that needed one. There must be a planner.
+  [[nodiscard]] bool has_carried_all_steps() const;
+  // Whether it has looked at each change that it holds.
+  [[nodiscard]] bool has_judged_all() const;
   // The changes of schedules and pins that no stage has carried.
   [[nodiscard]] std::size_t left() const;
   // Adds those of them that are blocked, or else the circuits that drains cannot remove.
@@ -67,31 +59,32 @@ class Executor {
   [[nodiscard]] std::string why_drain_waits(const Drain& part) const;
 
  private:
+  void schedule_began();
+  void step_committed(Time now, const TargetEntry& step);
+  void renew_locks();
+  [[nodiscard]] bool builds_a_misfit(const Stage& stage) const;
+  [[nodiscard]] bool any_job_swaps() const;
   void find_those_behind_jobs();
   // Those that the first gate holds back now.
   RemovalGate::Ports ports_to_withhold(Time now);
   [[nodiscard]] std::vector<Change> open_at(const RemovalGate::Ports& ports) const;
-  [[nodiscard]] bool is_forced(const HeldChange& held) const;
-  [[nodiscard]] bool is_forced_for(const Reservation& job, const Circuit& circuit) const;
-  [[nodiscard]] bool has_waited_enough(Time now, const HeldChange& held) const;
-  void renew_forced(Time now, const StagedSteps& fibres);
 
+  const Site& site_;
   const CommittedState& state_;
+  const SwitchLinks& switches_;
   RemovalGate gate_;
+  Force force_;
   ComingSteps coming_;
+  std::vector<Misfit> misfits_;
+  LeaderHolds holds_;
   Planner* planner_ = nullptr;
-  bool offered_ = false;  // The planner has been given the table, but for `withheld_`.
-  RemovalGate::Ports withheld_;
+  SharedClaims claims_ = std::make_shared<const Claims>();
+  bool outdated_ = true;
   RemovalGate::Ports behind_jobs_;  // Their intents wait, and cross a job's circuit.
   // Sorted. These waited under an earlier leader, for nobody knows how long. So they are shown as blocked as
   // soon as the planner holds them, or each election would hide the trouble for a second.
   std::vector<Change> inherited_;
   Time inherited_until_ = kNever;  // By then each has waited long enough under this leader.
-  Forced forced_;
-  Time forced_at_ = kLongAgo;    // When that last changed.
-  std::vector<Change> forcing_;  // Those that have waited enough. Sorted.
-  std::vector<Circuit> let_go_;  // As the planner was last told. Sorted.
-  Time force_at_ = kLongAgo;
 };
 
 }  // namespace heliostat

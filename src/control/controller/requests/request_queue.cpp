@@ -67,9 +67,8 @@ Time RequestQueue::advance(Time now, RequestFront& front, Outbox& out) {
     open = stays ? std::next(open) : open_.erase(open);
   }
   watch_restored();
-  Forced asked = forced();
-  reservations_.set_forced(asked.drains);
-  rollout_.executor().force(std::move(asked));
+  rollout_.executor().follow_clients(open_);
+  reservations_.set_forced(rollout_.executor().force().of_drains());
   return std::min(next, reservations_.next_slice(now));
 }
 
@@ -99,22 +98,6 @@ void RequestQueue::keep_reservations(Time now, const RequestFront& front) {
            });
   });
   if (reservations_.is_taking_steps_ports()) rollout_.hold_steps_for_jobs();
-}
-
-Forced RequestQueue::forced() const {
-  Forced forced;
-  for (const OpenRequest& open : open_) {
-    if (!open.request.force || !open.client || open.phase < Phase::kRollingOut) continue;
-    forced.schedule |= open.request.id == state_.facts().last_schedule;
-    if (const auto* pins = std::get_if<SetPins>(&open.request.body))
-      std::ranges::copy(pins->pin, std::back_inserter(forced.pins));
-    // A repeat of a drain that has since ended must not force a later one. Only the history can rule that
-    // out.
-    if (const auto* drain = std::get_if<SetDrained>(&open.request.body);
-        drain != nullptr && drain->drained && state_.facts().history.was_undrained(open.request.id) == false)
-      forced.drains.add(drain->parts());
-  }
-  return forced;
 }
 
 bool RequestQueue::in_flight(const OpenRequest& open) const {

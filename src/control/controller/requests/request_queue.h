@@ -32,8 +32,6 @@ class RequestFront {
 // Takes one leader's requests from their check to their final answer. Those that change something go into the
 // log one at a time, each checked against all before it. The log enforces that: an entry that lands on
 // another state has no effect. The keeper of reservations makes its own changes between them.
-//
-// A request with `force` is forced from its commit, and for as long as its client waits.
 class RequestQueue {
  public:
   // The references outlive this.
@@ -60,7 +58,6 @@ class RequestQueue {
 
   void watch_restored();
   void keep_reservations(Time now, const RequestFront& front);
-  [[nodiscard]] Forced forced() const;
   // Returns whether the request's entry has been proposed, or was committed earlier.
   Checked<bool> begin(Time now, OpenRequest& open, RequestFront& front, Outbox& out);
   // Returns whether the count is whole.

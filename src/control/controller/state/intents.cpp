@@ -12,7 +12,8 @@ Intents::Intents(const Fabric& fabric, const Wiring& wiring)
       peers_(fabric),
       named_(fabric.tors * fabric.demand_aware.spines),
       open_(named_.size()),
-      waiting_(named_.size()) {}
+      waiting_(named_.size()),
+      changed_at_((named_.size() + kPortsInBlock - 1) / kPortsInBlock) {}
 
 void Intents::add(std::uint32_t step, std::span<const Change> changes, bool displaces_for_good) {
   for (const Change& change : changes) {
@@ -20,7 +21,7 @@ void Intents::add(std::uint32_t step, std::span<const Change> changes, bool disp
     ask(step, change, displaces_for_good);
     if (!other) continue;
     // The far end of a link that goes is only displaced, as planning may have given it another by now.
-    change.dst != kNoTor ? ask(step, *other, displaces_for_good) : peers_.apply(*other);
+    change.dst != kNoTor ? ask(step, *other, displaces_for_good) : set_peer(*other);
   }
 }
 
@@ -41,7 +42,7 @@ void Intents::ask(std::uint32_t step, const Change& change, bool displaces_for_g
 void Intents::put(const Intent& intent) {
   const std::size_t port = index_of(intent.change.spine, intent.change.src);
   const bool open = intent.state != Intent::State::kSettled;
-  peers_.apply(intent.change);
+  set_peer(intent.change);
   size_ += named_.test_set(port) ? 0 : 1;
   last_step_ = std::max(last_step_, intent.step);
   open_count_ -= open_.test_set(port, open) ? 1 : 0;
@@ -49,7 +50,17 @@ void Intents::put(const Intent& intent) {
   waiting_.set(port, intent.state == Intent::State::kWaiting);
   steps_.resize(named_.size());
   steps_[port] = intent.step;
+  asked_at_.resize(named_.size());
+  asked_at_[port] = changes_;
   if (intent.change.dst != kNoTor) first_to_connect_ = std::min(first_to_connect_, intent.step);
+}
+
+void Intents::set_peer(const Change& change) {
+  const auto [spine, src, dst] = change;
+  if (const TorId loser = dst != kNoTor ? peers_[spine].src_of(dst) : kNoTor; loser != kNoTor)
+    note_change(index_of(spine, loser));
+  note_change(index_of(spine, src));
+  peers_.apply(change);
 }
 
 // A port that is to be free has been, even if the stage gives it to a circuit of the planner's.
@@ -62,6 +73,7 @@ void Intents::staged(std::span<const Change> changes) {
 }
 
 void Intents::settle_all() {
+  for (std::size_t port = open_.find_first(); port < open_.size(); port = open_.find_next(port)) note_change(port);
   open_.reset();
   waiting_.reset();
   open_count_ = 0;
@@ -76,11 +88,16 @@ void Intents::clear() {
 }
 
 std::optional<Intent> Intents::at(SpineId spine, TorId src) const {
-  using enum Intent::State;
   const std::size_t port = index_of(spine, src);
-  if (!named_.test(port)) return std::nullopt;
+  return named_.test(port) ? std::optional(named_at(port)) : std::nullopt;
+}
+
+Intent Intents::named_at(std::size_t port) const {
+  using enum Intent::State;
+  const SpineId spine(first_spine_ + (port / tors_));
+  const TorId src(port % tors_);
   const Intent::State if_open = waiting_.test(port) ? kWaiting : kStaged;
-  return Intent{{spine, src, peers_[spine].dst_of(src)}, steps_[port], open_.test(port) ? if_open : kSettled};
+  return {{spine, src, peers_[spine].dst_of(src)}, steps_[port], open_.test(port) ? if_open : kSettled};
 }
 
 bool Intents::waits(SpineId spine, TorId src) const {
@@ -95,9 +112,16 @@ bool Intents::displaces(const Circuit& circuit) const {
 
 std::vector<Intent> Intents::list(const boost::dynamic_bitset<>& ports) const {
   std::vector<Intent> intents;
-  for (std::size_t port = ports.find_first(); port < ports.size(); port = ports.find_next(port)) {
-    if (const std::optional<Intent> intent = at(SpineId(first_spine_ + (port / tors_)), TorId(port % tors_)))
-      intents.push_back(*intent);
+  for (std::size_t port = ports.find_first(); port < ports.size(); port = ports.find_next(port))
+    intents.push_back(named_at(port));
+  return intents;
+}
+
+std::vector<Intent> Intents::open_in(std::size_t block) const {
+  std::vector<Intent> intents;
+  const std::size_t end = std::min((block + 1) * kPortsInBlock, open_.size());
+  for (std::size_t port = block * kPortsInBlock; port < end; ++port) {
+    if (open_.test(port)) intents.push_back(named_at(port));
   }
   return intents;
 }

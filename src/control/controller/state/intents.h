@@ -67,12 +67,25 @@ class Intents {
   [[nodiscard]] std::vector<Intent> open() const { return list(open_); }
   [[nodiscard]] std::vector<Intent> all() const { return list(named_); }
 
+  // The rest lets a reader keep up with the open intents without reading them all. It goes by a count of their
+  // changes, which is this replica's own and is not stored. A block is a run of ports.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
+  [[nodiscard]] std::size_t blocks() const { return changed_at_.size(); }
+  [[nodiscard]] std::uint64_t changed_at(std::size_t block) const { return changed_at_[block]; }
+  [[nodiscard]] std::vector<Intent> open_in(std::size_t block) const;
+  // When a step last named the port, which must have an intent.
+  [[nodiscard]] std::uint64_t asked_at(SpineId spine, TorId src) const { return asked_at_[index_of(spine, src)]; }
+
  private:
   static constexpr std::uint32_t kNoStep = ~std::uint32_t{0};
+  static constexpr std::size_t kPortsInBlock = 256;
 
   [[nodiscard]] std::size_t index_of(SpineId spine, TorId src) const {
     return ((spine.value - first_spine_) * tors_) + src.value;
   }
+  [[nodiscard]] Intent named_at(std::size_t port) const;
+  void note_change(std::size_t port) { changed_at_[port / kPortsInBlock] = ++changes_; }
+  void set_peer(const Change& change);
   [[nodiscard]] std::vector<Intent> list(const boost::dynamic_bitset<>& ports) const;
   void ask(std::uint32_t step, const Change& change, bool displaces_for_good);
 
@@ -81,11 +94,14 @@ class Intents {
   std::size_t first_spine_;
   bool duplex_;
   Wiring peers_;
-  // These four are by transmit port. Each set is within the one before it.
+  // These five are by transmit port. Each set is within the one before it.
   boost::dynamic_bitset<> named_;
   boost::dynamic_bitset<> open_;
   boost::dynamic_bitset<> waiting_;
   std::vector<std::uint32_t> steps_;
+  std::vector<std::uint64_t> asked_at_;
+  std::vector<std::uint64_t> changed_at_;
+  std::uint64_t changes_ = 0;
   std::size_t size_ = 0;
   std::size_t open_count_ = 0;
   std::uint32_t last_step_ = 0;

@@ -1,0 +1,52 @@
+# One table of claims
+
+## The problem
+
+The leader told the planner of operators' changes by ten kinds of call, from three classes, and their order mattered. Each caller remembered what it had told, so as to tell only the difference.
+Three rules were spread out as a result:
+
+| Rule | Where it was |
+|---|---|
+| What a later step leaves of an earlier one | `Intents::ask`, against the committed wiring, and again `Targets::add_half`, against the planner's draft |
+| Whether a request must wait for earlier stages | Six calls of `drain_earlier_moves`, and a count of unread orders in the planner's thread |
+| Whether a schedule's steps have been staged | `is_target_reached`, which subtracted the waiting pins from one count, and needed two more counters and a timer to trust the result |
+
+## The design
+
+`derive_claims` makes one immutable `Claims` from the committed state and the leader's few holds. The planner compares it with the last, and reports the version that it has planned by. Nothing stored has changed.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| One list of claims by port, with a rank? | Locks and steps are separate lists | A lock stands, and is built again if it is lost. A step is carried out once. They also change at very different rates |
+| How does a step that asks for the same circuit again show? | A count that rises whenever a step names the port | The intent's state. A stage that was planned earlier may undo a circuit that the log calls staged |
+| How are tables shared? | Blocks of 256 ports. `Intents` notes when each last changed | A list for each spine. A dense schedule keeps every port open, and each step would then rebuild whole spines |
+| Is force a flag on each claim? | The table lists the circuits to let go | What is forced depends on how long the planner has held a change, and on the fibres of stages in flight. Only the leader has both |
+| One `step()` for rows, news and claims? | No | [Rows cannot wait for the turn's end](planner-interface.md#why-not-one-call) |
+
+None of the rejected forms was built. A stage or a notice derives nothing, so a retarget pays for a few comparisons a turn.
+
+One case needed care. A step connects 0 to 1, and is staged. A second gives ToR 1 to sender 2, which turns the first intent into a disconnect. To act on that at once would darken the circuit while its successor may be blocked.
+So the planner leaves it to the second step's move, and makes the disconnect only if a third step replaces that one.
+
+## Beside the old code
+
+[A patch](paths/claims-beside-the-old-calls.patch) derived the table while the old calls still steered. Before each plan it compared the pause, locks, drains, restart, forced circuits and every pending change.
+It also compared the shared blocks with a table derived in full. 5,000 fault seeds made 55 million comparisons in 78,345 planners, and 17 million of those had a pending change.
+
+**They did not agree everywhere.** 78 planners differed, after which their pending changes were no longer compared. Every difference was a disconnect that a replaced step leaves behind: 65 that only the old code had, and 16 that only the table had.
+690 seeds were run again with more detail, and showed 16 of them:
+
+| Cases | The port held | Effect |
+|---|---|---|
+| 6 | A circuit that another pending change displaces anyway | None on the final wiring |
+| 8 | A circuit of the policy's, which only the old planner would have removed | It now stays |
+| 2 | A circuit of the policy's, which only the log asks to remove | It now goes, once it has room |
+
+So the two old copies of that rule disagreed whenever planning had moved a port between them. A new leader always followed the log's, and now every leader does. The first 160 seeds had shown no difference at all.
+
+## What it gained
+
+Each rule above has one home, and [`Force`](../src/control/controller/requests/force.h) has all of who may force what. The planner's thread no longer looks inside claims.
+
+**The code is no smaller.** `src/` grew by about 180 lines, where the aim was 1,500 fewer. `Rollout` lost 122, `Targets` 125 and the thread 24, but the table, its derivation and the planner's comparison took more.
+The guess had been that the copies were the bulk. They were about 300 lines. The rest of those files says when a removal is safe, and each case there came from a bug.
