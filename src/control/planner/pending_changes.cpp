@@ -83,7 +83,8 @@ bool PendingChanges::take_steps(const Claims& before, const Claims& claims) {
   // only if that change has been replaced in its turn.
   for (const Port port : given_up) {
     const std::optional<CrossConnect> held = board_.ports().holder(port.side, port.spine);
-    if (held && !displaces(*held) && !is_pin(*held) && overtaken_.erase(Port{sender(held->src), port.spine}) > 0)
+    if (held && !displaces(*held) && !is_pin(*held) &&
+        overtaken_.erase(Port{sender(held->src), port.spine}) > 0)
       add_step({port.spine, held->src, kNoTor}, claims.at, false);
   }
   return differ;
@@ -132,7 +133,8 @@ void PendingChanges::free_receiver(Port port, TorId dst) {
 }
 
 void PendingChanges::drop_erased_from_queue() {
-  if (queue_.size() > pending_.size()) std::erase_if(queue_, [&](Port port) { return !pending_.contains(port); });
+  if (queue_.size() > pending_.size())
+    std::erase_if(queue_, [&](Port port) { return !pending_.contains(port); });
 }
 
 void PendingChanges::find_oldest_wait() {

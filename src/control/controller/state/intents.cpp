@@ -73,7 +73,8 @@ void Intents::staged(std::span<const Change> changes) {
 }
 
 void Intents::settle_all() {
-  for (std::size_t port = open_.find_first(); port < open_.size(); port = open_.find_next(port)) note_change(port);
+  for (std::size_t port = open_.find_first(); port < open_.size(); port = open_.find_next(port))
+    note_change(port);
   open_.reset();
   waiting_.reset();
   open_count_ = 0;

@@ -67,14 +67,16 @@ class Intents {
   [[nodiscard]] std::vector<Intent> open() const { return list(open_); }
   [[nodiscard]] std::vector<Intent> all() const { return list(named_); }
 
-  // The rest lets a reader keep up with the open intents without reading them all. It goes by a count of their
-  // changes, which is this replica's own and is not stored. A block is a run of ports.
+  // The rest lets a reader keep up with the open intents without reading them all. It goes by a count of
+  // their changes, which is this replica's own and is not stored. A block is a run of ports.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] std::size_t blocks() const { return changed_at_.size(); }
   [[nodiscard]] std::uint64_t changed_at(std::size_t block) const { return changed_at_[block]; }
   [[nodiscard]] std::vector<Intent> open_in(std::size_t block) const;
   // When a step last named the port, which must have an intent.
-  [[nodiscard]] std::uint64_t asked_at(SpineId spine, TorId src) const { return asked_at_[index_of(spine, src)]; }
+  [[nodiscard]] std::uint64_t asked_at(SpineId spine, TorId src) const {
+    return asked_at_[index_of(spine, src)];
+  }
 
  private:
   static constexpr std::uint32_t kNoStep = ~std::uint32_t{0};
