@@ -61,7 +61,7 @@ So the real planner, on one thread, bounds what cores gain. At 256 ToRs on the d
 At twice that load it is 80%, and the default fabric costs 25 core-milliseconds for each second of trace. At six times, relays are overloaded, the link model dominates again, and it costs 190.
 `paths/next-buying-rotor-loads.patch` takes a third off the first.
 
-Static spines with no rotors are still solved whole at each change. So is a packet network of up to 128 ToRs, which `paths/next-buying-small-packet-fabrics.patch` makes 15 times cheaper.
+Static spines with no rotors are still solved whole at each change. So was a packet network of up to 128 ToRs, until it too got `NoRotors`: ten minutes of records at 128 ToRs took 0.41 core-seconds in place of 6.3.
 
 ## On a quiet machine
 

@@ -10,8 +10,7 @@ namespace heliostat {
 
 // Means serve where each pair has many relays.
 std::unique_ptr<RotorSolver> make_rotor_solver(const Fabric& fabric, const Topology& topology) {
-  if (fabric.tors > kMostExactTors && fabric.packet.exists() &&
-      fabric.rotors.spines + fabric.statics.spines == 0)
+  if (fabric.packet.exists() && fabric.rotors.spines + fabric.statics.spines == 0)
     return std::make_unique<NoRotors>(fabric);
   const bool many_relays =
       fabric.tors > kMostExactTors &&
