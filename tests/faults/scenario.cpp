@@ -161,11 +161,16 @@ std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric, int has
 
 void add_overloads(Random& random, const Fabric& fabric, std::vector<TraceRow>& rows) {
   constexpr Duration kSpell = 60ms;
+  Rate slowest = fabric.fallback_rate();
+  for (const TorId tor : id_range<TorId>(0, fabric.tors))
+    slowest = std::min(slowest, fabric.fallback_rate(tor));
   for (Duration start = 0ms; start + kSpell <= kHealing - kTrafficStarts; start += kSpell) {
     const TorId hub(random.below(fabric.tors));
     const bool inward = random.chance(0.5);
     const Duration duration = random.chance(0.3) ? 0ms : kSpell;
-    const Bytes bytes = fabric.fallback_rate() * random.between(100, 160) / 100 * kSpell;
+    // Flows are never dropped, so they must fit through the slowest rack by the time of the last checks.
+    const Rate rate = duration == 0ms ? slowest : fabric.fallback_rate(hub);
+    const Bytes bytes = rate * random.between(100, 160) / 100 * kSpell;
     const auto add = [&](TorId src, TorId dst, Bytes part) {
       rows.push_back({.start = start,
                       .duration = duration,

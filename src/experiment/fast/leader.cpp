@@ -22,6 +22,12 @@ constexpr Duration kHurryLasts = link_rounds::kHurriedRounds * link_rounds::kLea
 
 Duration idle_turn_phase(const RehearsalSettings& costs) { return costs.message + costs.hop; }
 
+// Whole seconds keep the phase of the rounds.
+Duration time_to_set_up(const Experiment& experiment) {
+  return experiment.from ? kTimeToSetState
+                         : std::chrono::ceil<std::chrono::seconds>(experiment.time_to_fill());
+}
+
 std::size_t fragments_of(const Entry& entry) {
   const auto* staged = std::get_if<StageEntry>(&entry);
   if (staged == nullptr || staged->stage.changes.size() * sizeof(Change) < kFragmentBytes) return 1;
@@ -34,7 +40,7 @@ Leader::Leader(const Site& site, const Experiment& experiment, Switches& switche
     : site_(site),
       costs_(site.fabric.rehearsal),
       switches_(switches),
-      elected_at_(kElectedAt - (experiment.from || experiment.starts_lit() ? kTimeToSetState : 0s)),
+      elected_at_(kElectedAt - time_to_set_up(experiment)),
       state_(site.fabric),
       demand_(site),
       links_(site, elected_at_, kTerm, state_, *this),

@@ -70,6 +70,10 @@ struct Experiment {
   }
   // Such a fabric has its circuits lit before any traffic comes.
   [[nodiscard]] bool starts_lit() const { return fabric.planner.fill_from_percent == 0; }
+  // How long that takes, once the switches serve.
+  [[nodiscard]] Duration time_to_fill() const {
+    return starts_lit() ? 200ms + 4 * fabric.demand_aware.longest_dark() : 0s;
+  }
   // A schedule that was recorded there has those circuits as its first step.
   void light_first_step_ahead() {
     if (!starts_lit() || from || plans_beside_schedule || !schedule || !schedule->staged) return;

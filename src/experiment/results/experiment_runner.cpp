@@ -17,7 +17,6 @@ constexpr Duration kLongestWaitForCluster = 120s;
 constexpr Duration kRoundInstant = 100ms;
 constexpr Duration kLiveLead = 300ms;  // For the feeders to start and greet their hosts.
 constexpr Duration kVirtualLead = 20ms;
-constexpr Duration kTimeToFill = 200ms;  // Besides the mirrors' time.
 constexpr Duration kLookBeforeFault = 2ms;
 constexpr Duration kProgressPeriod = 100ms;
 constexpr Duration kStatusPeriod = 1s;
@@ -232,8 +231,7 @@ class PollingRunner final : public ExperimentRunner {
   // In a rehearsal it does not depend on the schedule, so that a recorded one meets the same conditions.
   [[nodiscard]] Time choose_start(Time now) const {
     if (site_.virtual_time) {
-      const Duration to_fill =
-          experiment_.starts_lit() ? kTimeToFill + 4 * site_.fabric.demand_aware.longest_dark() : 0s;
+      const Duration to_fill = experiment_.time_to_fill();
       return next_multiple(std::max(now, std::min(ready_at_, now) + to_fill) + kVirtualLead, kRoundInstant);
     }
     const Duration for_schedule =
