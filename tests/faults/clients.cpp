@@ -156,7 +156,8 @@ SetDrained Operator::draw_drain() {
   if (!history_.drains().empty() && random_.chance(0.4)) return {history_.drains().begin()->first, false};
   const Circuit circuit = draw_circuit(random_, site_.fabric);
   if (!site_.cabling.plain() && random_.chance(0.6))
-    return {{.spine = circuit.spine, .device = draw_from(random_, site_.cabling.devices(circuit.spine))},
+    return {Drain::of_device(site_.cabling, draw_from(random_, site_.cabling.devices(circuit.spine)).value)
+                .value(),
             true};
   return {{circuit.spine, random_.chance(0.6) ? std::optional(circuit.src) : std::nullopt}, true};
 }
