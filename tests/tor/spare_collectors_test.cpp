@@ -12,6 +12,10 @@ namespace {
 
 class Spares : public testing::Test {
  protected:
+  Spares() {
+    for (int spare = 0; spare < 3; ++spare) answer({});
+  }
+
   // Waits for the next call, which the collectors answer after these delays. The others stay silent.
   void answer(const std::multimap<Duration, std::uint32_t>& delays, bool cut_off = false) {
     while (spares_.call(now_, 0).empty()) now_ += 10ms;
@@ -59,6 +63,25 @@ TEST_F(Spares, NeitherTheHostsOwnCollectorNorALostOneIsChosen) {
   answer({{1ms, 1}, {1ms, 2}, {1ms, 3}});
   spares_.disconnected(2);
   EXPECT_EQ(choice(1), 3);
+}
+
+TEST_F(Spares, CallsComeMoreOftenWhileCopiesAreSent) {
+  answer({{1ms, 1}, {1ms, 2}, {1ms, 3}});
+  EXPECT_THAT(spares_.call(now_ + 300ms, 0), testing::IsEmpty());
+  spares_.note_use(now_);
+  EXPECT_THAT(spares_.call(now_ + 300ms, 0), testing::SizeIs(3));
+}
+
+TEST_F(Spares, CallsAreRareWhileEveryAnswerIsSlow) {
+  for (int call = 0; call < 2; ++call) answer({{300ms, 1}, {300ms, 2}, {300ms, 3}});
+  EXPECT_THAT(spares_.call(now_ + 4s, 0), testing::IsEmpty());
+  EXPECT_THAT(spares_.call(now_ + 5s, 0), testing::SizeIs(3));
+}
+
+TEST(SpareCollectors, AHostThatStartsCallsOneMoreEachTime) {
+  SpareCollectors spares({.tors = 16, .hosts = 16, .collectors = 8}, HostId(0), kStart);
+  for (int call = 1; call < 6; ++call)
+    EXPECT_THAT(spares.call(kStart + call * 1s, 0), testing::SizeIs(std::min(call, 3)));
 }
 
 TEST(SpareCollectors, TheHostsOfOneCollectorSpreadOverAllTheOthers) {

@@ -155,7 +155,8 @@ TEST_F(TorHost, MovesToAnotherCollectorAndBack) {
   EXPECT_EQ(take_sent<Reports>(host_.out, kSpare).at(0).rows.size(), 4);
   host_.deliver(kHome, ReportsHeard{});
   host_.wait(20ms);
-  EXPECT_THAT(take_sent<Reports>(host_.out, kSpare), IsEmpty());
+  EXPECT_THAT(take_sent<Reports>(host_.out, kSpare),
+              testing::Each(testing::Field(&Reports::rows, IsEmpty())));
 }
 
 }  // namespace

@@ -143,7 +143,9 @@ std::uint32_t Reporter::next_collector() const {
 
 // Keeps the spares connected, and finds out whether the home collector is back.
 void Reporter::call_others(Time now, Outbox& out) {
-  for (const std::uint32_t spare : spares_.call(now, collector_)) send({}, spare, out);
+  if (connected_) {
+    for (const std::uint32_t spare : spares_.call(now, collector_)) send({}, spare, out);
+  }
   if (collector_ == home_ || now < call_home_at_) return;
   call_home_at_ = now + kCallHomeEvery;
   send({}, home_, out);
@@ -270,6 +272,7 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
 
 // Marks `reports` as the first of the two.
 void Reporter::send_twin(Reports& reports, Outbox& out) {
+  spares_.note_use(stamp_.sent_at);
   const std::optional<std::uint32_t> second = spares_.choose(stamp_.sent_at, collector_);
   if (!second) return;
   reports.twin = Twin::kSecond;

@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kMostSpares = 3;
 constexpr Duration kCallIdleEvery = 1s;
 constexpr Duration kCallInUseEvery = 200ms;
+constexpr int kTripsBetweenCalls = 16;
+constexpr Duration kLongestCountedTrip = 500ms;
 constexpr Duration kCalmLag = 4ms;
 constexpr Duration kLagMemory = 2s;
 
@@ -26,12 +28,16 @@ SpareCollectors::SpareCollectors(const Layout& layout, HostId host, Time now)
 }
 
 std::vector<std::uint32_t> SpareCollectors::call(Time now, std::uint32_t own) {
-  if (now < called_at_ + (now < chosen_at_ + kCallIdleEvery ? kCallInUseEvery : kCallIdleEvery)) return {};
+  const Duration usual = now < used_at_ + kCallIdleEvery ? kCallInUseEvery : kCallIdleEvery;
+  // One long trip may have been this host's own stall.
+  const Duration trip = std::min({trip_, earlier_trip_, kLongestCountedTrip});
+  if (now < called_at_ + std::max(usual, kTripsBetweenCalls * trip)) return {};
+  introduced_ = std::min(introduced_ + 1, spares_.size());
   rank(now);
   called_at_ = now;
   first_answer_at_ = kNever;
   std::vector<std::uint32_t> called;
-  for (std::size_t index = 0; index < spares_.size(); ++index) {
+  for (std::size_t index = 0; index < introduced_; ++index) {
     Spare& spare = spares_[index];
     if (std::exchange(spare.owes_answer, spare.collector != own)) set_usable(index, false);
     if (spare.owes_answer) called.push_back(spare.collector);
@@ -45,7 +51,10 @@ void SpareCollectors::heard(Time now, std::uint32_t collector, const ReportsHear
   const auto index = static_cast<std::size_t>(spare - spares_.begin());
   set_usable(index, !heard.cut_off);
   if (!std::exchange(spare->owes_answer, false)) return;
-  first_answer_at_ = std::min(first_answer_at_, now);
+  if (first_answer_at_ == kNever) {
+    first_answer_at_ = now;
+    earlier_trip_ = std::exchange(trip_, now - called_at_);
+  }
   ranking_.note(index, now - first_answer_at_);
 }
 
@@ -55,7 +64,6 @@ void SpareCollectors::disconnected(std::uint32_t collector) {
 }
 
 std::optional<std::uint32_t> SpareCollectors::choose(Time now, std::uint32_t own) {
-  chosen_at_ = now;
   rank(now);
   for (const std::size_t index : ranking_.order()) {
     if (spares_[index].usable && spares_[index].collector != own) return spares_[index].collector;
