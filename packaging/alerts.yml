@@ -1,5 +1,6 @@
 # Example alerts, for targets labelled as `heliostat cluster prometheus` labels them. Each cluster is one job.
 # A spare that runs may be no member of the cluster, so it counts only if it leads.
+# Each runbook_url is a task in the installed manual. Replace their prefix if you serve that elsewhere.
 groups:
   - name: heliostat
     rules:
@@ -13,12 +14,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The cluster is not healthy. `heliostat status` says why
+          runbook_url: file:///usr/share/doc/heliostat/docs/operating.md#troubles
 
       - alert: HeliostatDarkLinkPackets
         expr: heliostat_dark_link_packets_total > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has seen packets sent into a dark link, which breaks a promise"
+          runbook_url: file:///usr/share/doc/heliostat/docs/promises.md#1-no-traffic-meets-a-dark-link
 
       # Any replica that has heard the leader accept schedules may speak for it.
       - alert: HeliostatSchedulesRefused
@@ -30,6 +33,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No replica accepts schedules, so circuits no longer move. `heliostat status` says why
+          runbook_url: file:///usr/share/doc/heliostat/docs/recovery.md#recovery
 
       - alert: HeliostatNodeDown
         expr: up{role=~"controller|collector|switch|tor|gateway"} == 0
@@ -37,6 +41,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+          runbook_url: file:///usr/share/doc/heliostat/docs/cluster.md#replacing-a-machine
 
       - alert: HeliostatReplicaUntrusted
         expr: heliostat_controller_trusted{role!="spare"} == 0
@@ -44,6 +49,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs, but does not count toward a majority"
+          runbook_url: file:///usr/share/doc/heliostat/docs/recovery.md#a-replica-is-still-missing-after-a-power-cut
 
       - alert: HeliostatTooFewVoters
         expr: >
@@ -53,6 +59,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "With {{ $value }} voters, one more failure stops the controller. `heliostat replica add` adds one"
+          runbook_url: file:///usr/share/doc/heliostat/docs/operating.md#replicas
 
       - alert: HeliostatSettingsDiffer
         expr: >
@@ -62,6 +69,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The replicas run with different fabric files. `heliostat status` names the settings
+          runbook_url: file:///usr/share/doc/heliostat/docs/maintenance.md#changing-settings
 
       # By job, so that a change of leader does not restart the wait.
       - alert: HeliostatPlanningPaused
@@ -70,6 +78,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Circuits no longer follow the traffic. `heliostat schedule resume` starts planning again
+          runbook_url: file:///usr/share/doc/heliostat/docs/operating.md#schedules
 
       - alert: HeliostatFrequentElections
         expr: >-
@@ -80,6 +89,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The leader keeps changing. The election timeout may be too short for these machines
+          runbook_url: file:///usr/share/doc/heliostat/docs/monitoring.md#finding-what-is-slow
 
       - alert: HeliostatStaleDemand
         expr: heliostat_controller_stale_hosts > 0 and heliostat_controller_leading == 1
@@ -87,6 +97,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The demand of {{ $value }} ToR hosts is too old to act on"
+          runbook_url: file:///usr/share/doc/heliostat/docs/operating.md#troubles
 
       - alert: HeliostatStuckPorts
         expr: heliostat_switch_stuck_ports > 0
@@ -94,6 +105,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Ports of {{ $labels.instance }} keep waiting for ToRs to release them"
+          runbook_url: file:///usr/share/doc/heliostat/docs/monitoring.md#finding-what-is-slow
 
       # An agent does not try its device until a leader has given it an epoch.
       - alert: HeliostatDeviceLost
@@ -102,6 +114,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach an optical switch. `heliostat status` names it"
+          runbook_url: file:///usr/share/doc/heliostat/docs/equipment.md#when-a-device-fails
 
       - alert: HeliostatFailedPorts
         expr: heliostat_switch_failed_ports > 0
@@ -109,6 +122,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} failed ports. `heliostat status` names them"
+          runbook_url: file:///usr/share/doc/heliostat/docs/equipment.md#when-a-device-fails
 
       - alert: HeliostatFailedFibres
         expr: heliostat_switch_failed_fibres > 0
@@ -116,6 +130,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} failed fibres. `heliostat status` names them"
+          runbook_url: file:///usr/share/doc/heliostat/docs/equipment.md#when-a-device-fails
 
       - alert: HeliostatBadPort
         expr: heliostat_switch_bad_ports > 0
@@ -123,6 +138,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "On {{ $labels.instance }}, {{ $labels.port }} keeps failing, or may be losing packets"
+          runbook_url: file:///usr/share/doc/heliostat/docs/equipment.md#bad-ports
 
       - alert: HeliostatSlowRetargets
         expr: job:heliostat_tor_retarget_seconds:p99 > max by (job) (heliostat_tor_retarget_floor_seconds) + 0.03
@@ -130,6 +146,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of retargets take 30 ms more than the dark time and the time to lock
+          runbook_url: file:///usr/share/doc/heliostat/docs/monitoring.md#finding-what-is-slow
 
       - alert: HeliostatSlowLinks
         expr: max by (job) (heliostat_cluster_troubles{kind="slow_links", role!="spare"}) > 0
@@ -137,6 +154,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Retargeting is slow, as the leader's links are, and no other replica is better placed
+          runbook_url: file:///usr/share/doc/heliostat/docs/monitoring.md#finding-what-is-slow
 
       - alert: HeliostatOverloaded
         expr: max by (job) (heliostat_cluster_troubles{kind="overloaded", role!="spare"}) > 0
@@ -144,6 +162,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Demand changes faster than the leader can plan
+          runbook_url: file:///usr/share/doc/heliostat/docs/monitoring.md#finding-what-is-slow
 
       - alert: HeliostatDrops
         expr: >
@@ -153,3 +172,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 0.1% of traffic is dropped as {{ $labels.cause }}"
+          runbook_url: file:///usr/share/doc/heliostat/docs/monitoring.md#finding-who-drops
+
+      # Real ToRs count only their drops, so this has a rate for its threshold, and no share.
+      - alert: HeliostatRackDrops
+        expr: >
+          8 * rate(heliostat_tor_dropped_bytes_total[1m]) > 1e9
+          unless on (job, instance) heliostat_accepted_bytes_total
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops over 1 Gb/s"
+          runbook_url: file:///usr/share/doc/heliostat/docs/monitoring.md#finding-who-drops

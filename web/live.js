@@ -169,6 +169,8 @@ function drawTiles({ retargets, gbps, ...view }) {
     return value !== null || share * retargets.count > retargets.count - retargets.never_met ? ms(value) : "over a minute";
   };
   const delivered = sum(Object.values(gbps?.delivered ?? {}));
+  // Real ToRs count nothing but their drops.
+  const dropped = view.bytes.accepted === 0 ? view.drops.gbps : gbps && sum(Object.values(gbps.dropped));
   const tiles = [
     ["retarget p50", time(retargets.p50_ms, 0.5)],
     ["retarget p99", time(retargets.p99_ms, 0.99)],
@@ -176,7 +178,7 @@ function drawTiles({ retargets, gbps, ...view }) {
     ["never met in 10 s", whole(retargets.never_met)],
     ["delivered", gbps ? rate(delivered) : "-"],
     ["of it on circuits", percent(gbps && delivered ? gbps.delivered.circuit / delivered : null)],
-    ["dropped", gbps ? rate(sum(Object.values(gbps.dropped))) : "-"],
+    ["dropped", dropped === null ? "-" : rate(dropped)],
     ["leading replica", view.leader === null ? "none" : `${view.leader}`],
     ["committed epoch", whole(view.epoch)],
   ];
@@ -217,6 +219,13 @@ function drawNodes(view) {
     .map((kind) => [badge(kind === "slow" ? "wary" : "bad", words(kind)), view[kind].join(", ")]);
   if (rows.length === 0) showNothing("nodes", "None is missing, and no ToR's demand is stale.");
   else showTable("nodes", ["State", "Nodes"], rows);
+}
+
+/** @type {(view: View) => void} */
+function drawDropping({ drops: { racks } }) {
+  if (racks.length === 0) return showNothing("dropping", "No rack that answers has dropped anything.");
+  showTable("dropping", ["ToR", "Dropped", "Of it incoming"],
+    racks.map(({ tor, gbps, incoming_gbps }) => [tor, rate(gbps), rate(incoming_gbps)]));
 }
 
 // A drain goes on by itself once its answer has come, so its line follows the list.
@@ -301,6 +310,8 @@ function drawCharts(view) {
     dataset("p99", overTime((past) => past.retargets.p99_ms), ORANGE),
     guideLine("dark time", overTime((past) => past.retargets.dark_ms)),
   ], { suggestedMax: 2 * view.retargets.dark_ms });
+  drawHistory("steps-chart", ms, Object.keys(view.retargets.steps_ms).map((step, i) =>
+    pathArea(step, overTime((past) => past.retargets.steps_ms[step]), i)), { stacked: true, suggestedMax: 2 * view.retargets.dark_ms });
   drawHistory("traffic-chart", rate, [
     ...Object.keys(view.bytes.delivered).map((path, i) =>
       pathArea(words(path), overTime((past) => past.gbps?.delivered[path]), i)),
@@ -328,8 +339,8 @@ function draw(view) {
   drawAge();
   if (byId("sign-in").contains(document.activeElement)) byId("headline").focus();
   byId("sign-in").hidden = true;
-  for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawDrains, drawSwitches, drawCharts])
-    part(view);
+  for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawDropping, drawDrains, drawSwitches,
+    drawCharts]) part(view);
   followDrainRequests(view);
   if (lookUpOnArrival && view.leader !== null) {
     lookUpOnArrival = false;

@@ -106,7 +106,16 @@ interface View {
   slow: string[];
   bytes: Ledger & { held: number };
   gbps: Ledger | null;
-  retargets: { window_ms: number; count: number; never_met: number; p50_ms: Figure; p99_ms: Figure; dark_ms: number };
+  drops: { gbps: number; racks: Record<"tor" | "gbps" | "incoming_gbps", number>[] };
+  retargets: {
+    window_ms: number;
+    count: number;
+    never_met: number;
+    p50_ms: Figure;
+    p99_ms: Figure;
+    dark_ms: number;
+    steps_ms: Record<string, Figure>;
+  };
 }
 
 // The data inside report.html.

@@ -13,14 +13,20 @@ class DemandCommand final : public OperatorCommand {
   Usage usage() override {
     return reading(
         {.words = "demand",
-         .summary = "List the heaviest pairs of ToRs right now, with their circuits",
-         .options = {{"--top", &top_, "How many pairs"}, {"--tor", &tor_, "Only those from and to this ToR"}},
-         .examples = {"heliostat demand", "heliostat demand --tor 17 --json"}});
+         .summary = "List the heaviest pairs of ToRs right now, with their circuits and drops",
+         .options = {{"--top", &top_, "How many pairs, or racks"},
+                     {"--tor", &tor_, "Only those from and to this ToR"},
+                     {"--drops", &drops_, "List instead the racks that dropped most in 10 s"},
+                     {"--at", &at_,
+                      "With --drops, when those ended: -90s, -2h, 2027-01-08T20:30:00Z, or Unix time"}},
+         .examples = {"heliostat demand", "heliostat demand --tor 17 --json",
+                      "heliostat demand --drops --at -10m"}});
   }
 
   Result<> run() override {
     Cluster cluster = HELIO_TRY(cluster_.load());
-    const DemandQuestion question = HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top_, tor_));
+    const DemandQuestion question =
+        HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top_, tor_, drops_, at_, date_now()));
     if (!cluster.token.empty()) {
       // Collectors and switches are shown the folder's key first, as they may not have heard of the token.
       // So they judge it only if no replica can.
@@ -28,15 +34,22 @@ class DemandCommand final : public OperatorCommand {
       HELIO_TRY(check_token_allows(cluster, Permission::kView));
       cluster.only_token = !kind_shown_to(cluster, replicas_of(cluster));
     }
-    Survey survey = demand_survey(*cluster.site);
-    HELIO_TRY(conduct(cluster, survey));
-    const auto refuses = [&](NodeId node) {
-      return node.role == Role::kCollector && survey.why_silent(node) == kRevoked;
+    const Role asked_first = drops_ ? Role::kTor : Role::kCollector;
+    const auto ask = [&](Survey& survey) -> Result<> {
+      HELIO_TRY(conduct(cluster, survey));
+      const auto refuses = [&](NodeId node) {
+        return node.role == asked_first && survey.why_silent(node) == kRevoked;
+      };
+      if (cluster.only_token && std::ranges::any_of(survey.silent(), refuses))
+        return failed("{}", why_turned_away(cluster));
+      return {};
     };
-    if (cluster.only_token && std::ranges::any_of(survey.silent(), refuses))
-      return failed("{}", why_turned_away(cluster));
-    const Json view = demand_json(*cluster.site, survey, question);
+    const Json view = HELIO_TRY(read_demand(*cluster.site, question, ask));
     fmt::print("{}", json_ ? to_text(view, -1) : demand_text(view));
+    if (drops_) {
+      if (view.at("drops").at("unheard_tors") < view.at("drops").at("tors")) return {};
+      return failed("no ToR host answers for that time. A host forgets its drops when it restarts");
+    }
     if (view.at("unheard_tors") == cluster.site->fabric.tors)
       return failed("no collector that answers hears any ToR. See `heliostat status`");
     return {};
@@ -45,6 +58,8 @@ class DemandCommand final : public OperatorCommand {
  private:
   std::int64_t top_ = DemandQuestion::kUsualPairs;
   std::optional<std::int64_t> tor_;
+  bool drops_ = false;
+  std::string at_;
 };
 
 const RegisterCommand<DemandCommand> kRegisteredDemand;

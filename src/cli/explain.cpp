@@ -1,4 +1,5 @@
 #include "cli/operator_command.h"
+#include "control/operator/drop_view.h"
 #include "control/operator/requests.h"
 
 namespace heliostat {
@@ -20,8 +21,11 @@ class ExplainPair final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const Explain pair = HELIO_TRY(explain_request(cluster.site->fabric, src_, dst_, at_, date_now()));
     const OperatorReply reply = HELIO_TRY(call_controller(cluster, pair, call_));
-    if (json_ || reply.outcome != Outcome::kDone) return present(reply, "");
-    fmt::print("{}\n", reply.text);
+    if (reply.outcome != Outcome::kDone) return present(reply, "");
+    nlohmann::ordered_json outcome = outcome_json(reply);
+    add_pair_drops(
+        *cluster.site, pair, date_now(), [&](Survey& survey) { return conduct(cluster, survey); }, outcome);
+    fmt::print("{}\n", json_ ? outcome.dump() : outcome.at("text").get<std::string>());
     return {};
   }
 

@@ -52,7 +52,7 @@ class Status final : public OperatorCommand {
     if (const auto member = shut_out ? as_member_to_read(cluster) : std::nullopt)
       asked = survey_cluster(*member);
     const Survey survey = HELIO_TRY(std::move(asked));
-    const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.replica_machines());
+    const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, machines_of(cluster));
     if (const auto& leader = status.at("leader"); !leader.is_null()) {
       unmark_new(cluster);
       note_seen(cluster.folder,

@@ -16,8 +16,10 @@
 #include "protocol/link.h"
 #include "protocol/membership.h"
 #include "protocol/pair_notes.h"
+#include "protocol/rack_drops.h"
 #include "protocol/release.h"
 #include "protocol/retarget_histogram.h"
+#include "protocol/retarget_step.h"
 #include "protocol/switch_control.h"
 
 namespace heliostat {
@@ -143,6 +145,9 @@ struct HostRecord {
   std::vector<TorTotals> tors;             // If details were asked for.
   std::vector<CircuitUp> lit;              // Likewise: every circuit that is installed now.
   std::vector<UplinkFault> uplink_faults;  // As Record::faults, unless the port or spine is drained.
+  RetargetStepTotals steps;
+  // The racks that dropped anything in the window that was asked for. Empty if the host does not remember it.
+  std::optional<std::vector<RackDrops>> drops;
 };
 
 // Ages of demand rows, sampled by the leader once a period for every ToR.
@@ -182,7 +187,10 @@ struct RecordRequest {
   // The runtime then answers for the fabric file as it is now: with only its Record::joint, or with a fault
   // if the process could not rejoin with it.
   bool next_start = false;
-  bool of_hosts = false;  // A collector then answers with HostRecords.
+  bool of_hosts = false;              // A collector then answers with HostRecords.
+  std::optional<Duration> drops_ago;  // Asks a host for the drops of the kDropWindow that ended so long ago.
+
+  [[nodiscard]] bool well_formed() const { return !drops_ago || is_plausible(Time(*drops_ago)); }
 };
 
 // One consistent snapshot.

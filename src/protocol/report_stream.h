@@ -17,7 +17,7 @@ inline bool packs_reports(const Site& site) { return site.packet_budget > 0; }
 class ReportPacker {
  public:
   // Appends to `out`.
-  void pack(const Reports& reports, std::string& out);
+  void pack(const Reports& reports, std::string& out, ClusterVersion version = oldest_version());
 
  private:
   boost::unordered_flat_map<TorId, StampedRow> sent_;

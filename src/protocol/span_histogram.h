@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <numeric>
 
 #include "protocol/node.h"
 
@@ -16,6 +17,9 @@ class SpanHistogram {
     sum_ += span;
   }
 
+  [[nodiscard]] Duration sum() const { return sum_; }
+  [[nodiscard]] std::uint64_t count() const { return std::reduce(counts_.begin(), counts_.end()); }
+
   // The views are of static text.
   [[nodiscard]] Metric metric(std::string_view name, std::string_view help) const {
     using Seconds = std::chrono::duration<double>;
@@ -27,8 +31,8 @@ class SpanHistogram {
   }
 
  private:
-  static constexpr auto kBounds =
-      std::to_array<Duration>({100us, 250us, 500us, 1ms, 2ms, 4ms, 8ms, 16ms, 64ms, 1s});
+  static constexpr auto kBounds = std::to_array<Duration>(
+      {100us, 250us, 500us, 1ms, 2ms, 4ms, 8ms, 12ms, 16ms, 32ms, 64ms, 128ms, 256ms, 1s});
 
   std::array<std::uint64_t, kBounds.size() + 1> counts_{};
   Duration sum_{};

@@ -27,6 +27,8 @@ tests:
       - {series: 'heliostat_dark_link_packets_total{job="h", instance="switch:48"}', values: 0x40 1x40}
       - {series: 'heliostat_accepted_bytes_total{job="h", instance="tor:1"}', values: 0+100000x80}
       - {series: 'heliostat_dropped_bytes_total{job="h", cause="no_route"}', values: 0+50x40 2200+200x40}
+      - {series: 'heliostat_tor_dropped_bytes_total{job="h", instance="tor:1"}', values: 0+4000000000x80}
+      - {series: 'heliostat_tor_dropped_bytes_total{job="h", instance="tor:2"}', values: 0+1000x40 40000+4000000000x40}
       - {series: 'heliostat_tor_retarget_seconds_bucket{job="h", le="0.04"}', values: 0+1000x40 40980+980x40}
       - {series: 'heliostat_tor_retarget_seconds_bucket{job="h", le="0.06"}', values: 0+1000x80}
       - {series: 'heliostat_tor_retarget_seconds_bucket{job="h", le="+Inf"}', values: 0+1000x80}
@@ -38,6 +40,7 @@ tests:
         eval_time: 18m
         exp_samples:
           - {labels: '{alertname="HeliostatUnhealthy"}', value: 1}
+          - {labels: '{alertname="HeliostatRackDrops"}', value: 1}
           - {labels: '{alertname="HeliostatDarkLinkPackets"}', value: 1}
           - {labels: '{alertname="HeliostatSchedulesRefused"}', value: 1}
           - {labels: '{alertname="HeliostatNodeDown"}', value: 1}

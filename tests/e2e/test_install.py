@@ -15,7 +15,8 @@ def output(*command, **options):
 
 
 def check_installation(prefix, work):
-    for name in ["share/heliostat/alerts.yml", "share/doc/heliostat/docs/install.md", "lib/sysusers.d/heliostat.conf",
+    for name in ["share/heliostat/alerts.yml", "share/heliostat/dashboard.json",
+                 "share/doc/heliostat/docs/install.md", "lib/sysusers.d/heliostat.conf",
                  "lib/systemd/system/heliostat.service", "share/bash-completion/completions/heliostat",
                  "share/heliostat/tor.proto", "share/heliostat/tor_agent.py",
                  "share/heliostat/training_loop.py"]:

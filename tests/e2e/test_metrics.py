@@ -1,6 +1,8 @@
 """Metrics and alert rules, judged by Prometheus's own programs."""
 
+import contextlib
 import json
+import math
 import os
 import re
 import signal
@@ -13,8 +15,10 @@ from urllib.request import ProxyHandler, Request, build_opener
 import pytest
 from conftest import ROOT
 from live_support import wait_until, write_inputs
+from test_finding_faults import flooding
 
 ALERTS = ROOT / "packaging" / "alerts.yml"
+DASHBOARD = ROOT / "packaging" / "dashboard.json"
 
 
 def promtool(*args, text=None):
@@ -74,6 +78,31 @@ def test_prometheus_scrapes_every_process_and_its_figures_are_the_runs(heliostat
 
     rig.kill("collector:1")
     wait_until(lambda: query('ALERTS{alertname="HeliostatNodeDown", instance="collector:1"}'))
+
+
+def test_every_query_of_the_dashboard_gives_figures(rig, query):
+    dashboard = json.loads(DASHBOARD.read_text())
+    queries = [target["expr"] for panel in dashboard["panels"] for target in panel.get("targets", [])]
+    (job,) = [variable for variable in dashboard["templating"]["list"] if variable["name"] == "job"]
+    queries.append(re.fullmatch(r"label_values\((\w+), job\)", job["query"])[1])
+    waiting = {text.replace("$job", "heliostat").replace("$__rate_interval", "5m") for text in queries}
+    assert len(waiting) > 20
+    wait_until(lambda: query("sum(up)") == [len(rig.pids)])
+    # A query that Prometheus refuses gives None, and one with a wrong name or label no series.
+    with flooding(rig), contextlib.suppress(AssertionError):
+        def answered():
+            waiting.difference_update([text for text in waiting if any(map(math.isfinite, query(text) or []))])
+            return not waiting
+
+        wait_until(answered)
+    assert waiting == set()
+
+
+def test_each_alert_links_to_a_task_in_the_installed_manual():
+    for alert in ALERTS.read_text().split("- alert: ")[1:]:
+        page, anchor = re.search(r"runbook_url: file:///usr/share/doc/heliostat/(\S+)#(\S+)", alert).groups()
+        headings = re.findall(r"(?m)^#+ (.*)", (ROOT / page).read_text())
+        assert anchor in [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings], alert
 
 
 def test_a_drained_spine_that_is_silent_fails_no_scrape_of_a_controller(heliostat, rig, query):

@@ -189,7 +189,7 @@ TEST_F(StatusViewTest, DropsAreAShareOfWhatWasDeliveredOrDroppedInTheWindow) {
   ledger.dropped[DropCause::kBufferOverflow] += mib(50);
   says(node_of(HostId(0)), {.recent = recent.growth(ledger)});
   const auto view = status_with(1, 1);
-  EXPECT_EQ(view["drops"].dump(), R"({"share":0.25,"main_cause":"buffer_overflow"})");
+  EXPECT_EQ(view["drops"].dump(), R"({"share":0.25,"main_cause":"buffer_overflow","gbps":0.0,"racks":[]})");
   EXPECT_EQ(view["healthy"], false);
 }
 

@@ -33,7 +33,8 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
   driver_.expect_receiver(circuit, confirmation.intake);
   const Time up_at = driver_.circuit_up(now, circuit, confirmation.grant);
-  unbooked_.push_back({*port, true, {circuit, confirmation.epoch, up_at, kNever, confirmation.times}});
+  unbooked_.push_back(
+      {*port, true, {circuit, confirmation.epoch, up_at, kNever, confirmation.times}, up_at - now});
 }
 
 void CircuitTable::remove(Time at, SpineId spine, TorId src) {
@@ -82,6 +83,8 @@ void CircuitTable::book_up(const PortChange& change) {
   if (up.needed_at == kNever) return;
   waits_.add(up.at - up.needed_at, site_.fabric.demand_aware.shortest_dark());
   retarget_time_ += up.at - up.needed_at;
+  const RetargetStepTimes times = split_retarget(up.at - up.needed_at, up.times, change.install);
+  for (const RetargetStep step : all_values<RetargetStep>()) steps_[step].add(times[step]);
 }
 
 void CircuitTable::book_down(const PortChange& change) {
@@ -106,6 +109,12 @@ RetargetHistogram CircuitTable::retargets() const {
   return all;
 }
 
+RetargetStepTotals CircuitTable::step_totals() const {
+  RetargetStepTotals totals{steps_[RetargetStep::kControl].count()};
+  for (const RetargetStep step : all_values<RetargetStep>()) totals.sums[step] = steps_[step].sum();
+  return totals;
+}
+
 void CircuitTable::measure(std::vector<Metric>& metrics) const {
   const RetargetHistogram all = retargets();
   metrics.push_back(Metric::counter("tor_needs_never_met_total",
@@ -123,6 +132,12 @@ void CircuitTable::measure(std::vector<Metric>& metrics) const {
                                all.counts[i]);
   times.buckets.emplace_back(std::numeric_limits<double>::infinity(), all.counts.back());
   metrics.push_back(std::move(times));
+  for (const RetargetStep step : all_values<RetargetStep>()) {
+    Metric& added = metrics.emplace_back(
+        steps_[step].metric("tor_retarget_step_seconds", "Each step's part in the wait for a circuit"));
+    added.label = "step";
+    added.label_value = name_of(step);
+  }
 }
 
 }  // namespace heliostat

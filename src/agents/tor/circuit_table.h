@@ -3,6 +3,7 @@
 #include "agents/tor/demand_meter.h"
 #include "agents/tor/tor_driver.h"
 #include "protocol/event_log.h"
+#include "protocol/span_histogram.h"
 
 namespace heliostat {
 
@@ -28,6 +29,7 @@ class CircuitTable {
 
   [[nodiscard]] std::vector<CircuitUp> lit() const;
   [[nodiscard]] RetargetHistogram retargets() const;
+  [[nodiscard]] RetargetStepTotals step_totals() const;
   void measure(std::vector<Metric>& metrics) const;
 
  private:
@@ -35,6 +37,7 @@ class CircuitTable {
     std::uint32_t port = 0;
     bool up = false;
     CircuitUp event;  // If it is not `up`, only the circuit and the time count.
+    Duration install{};
   };
 
   // What it takes to give the driver a circuit again.
@@ -58,8 +61,9 @@ class CircuitTable {
   std::vector<TorId> dsts_;      // As installed. By spine, then ToR.
   std::vector<Granted> grants_;  // Likewise.
   std::vector<PortChange> unbooked_;
-  std::vector<std::optional<CircuitUp>> ports_;  // As booked, in the same order.
-  RetargetHistogram waits_;                      // Of the needs that a new circuit met.
+  std::vector<std::optional<CircuitUp>> ports_;   // As booked, in the same order.
+  RetargetHistogram waits_;                       // Of the needs that a new circuit met.
+  EnumArray<RetargetStep, SpanHistogram> steps_;  // Likewise.
   Duration retarget_time_{};
 };
 

@@ -15,7 +15,8 @@ TorAgent::TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTo
       circuits_(site, host, *driver_, meter_, events_),
       orders_(site, boot),
       drains_(site, host, circuits_, *driver_, orders_),
-      reporter_(site, host, boot, meter_, *driver_, drains_, sessions_) {
+      reporter_(site, host, boot, meter_, *driver_, drains_, sessions_),
+      drops_(boot.now, site.layout.first_tor(host), site.layout.tors_of(host).size()) {
   read_intakes();
   if (orders_.orders().id != RequestId()) follow_orders(boot.now);
 }
@@ -80,6 +81,7 @@ Time TorAgent::tick(Time now, Outbox& out) {
   steps_.expire(now);
   const Time meter_due = meter_.advance(now);
   const Time reports_due = reporter_.advance(now, out);
+  drops_.note(now, *driver_);
   answer_recorders(now, out);
   for (const auto& [observer, request] : std::exchange(observers_, {}))
     out.send(observer, record(now, observer, request));
@@ -102,6 +104,7 @@ void TorAgent::answer_recorders(Time now, Outbox& out) {
 
 void TorAgent::measure(Time now, std::vector<Metric>& metrics) const {
   circuits_.measure(metrics);
+  drops_.measure(now, metrics);
   metrics.push_back(Metric::gauge("tor_unusable_spines", "Spines that this host cannot use",
                                   sessions_.unusable_spines(now).size()));
 }
@@ -143,7 +146,8 @@ Record TorAgent::record(Time now, NodeId observer, const RecordRequest& request)
   Record record{.incarnation = boot_,
                 .as_of = now,
                 .host = HostRecord{.unusable_spines = sessions_.unusable_spines(now),
-                                   .retargets = circuits_.retargets()}};
+                                   .retargets = circuits_.retargets(),
+                                   .steps = circuits_.step_totals()}};
   const auto drained = [&](SpineId spine) { return orders_.orders().drains.has({.spine = spine}); };
   record.ready = std::ranges::all_of(record.host->unusable_spines, drained) && reporter_.connected();
   record.faults = driver_->faults();
@@ -153,6 +157,8 @@ Record TorAgent::record(Time now, NodeId observer, const RecordRequest& request)
     record.faults.emplace_back(
         "cannot read the drains in its data folder, and uses no circuit until a leader repeats them");
   record.limits = driver_->limits();
+  if (const std::optional<Duration> ago = request.drops_ago)
+    record.host->drops = drops_.between(now - *ago - kDropWindow, now - *ago);
   if (request.details && request.circuits) record.host->lit = circuits_.lit();
   events_.fill(request, record);
   if (request.events && request.feed != 0) events_.keep_for(observer, now, record.first_event);

@@ -8,6 +8,7 @@
 #include "agents/tor/circuit_table.h"
 #include "agents/tor/counter_tap.h"
 #include "agents/tor/drain_guard.h"
+#include "agents/tor/drop_history.h"
 #include "agents/tor/reporter.h"
 #include "agents/tor/spine_sessions.h"
 #include "agents/tor/step_rates.h"
@@ -67,6 +68,7 @@ class TorAgent final : public Node, private LeaseListener {
   DrainGuard drains_;  // Every change of `circuits_` goes through it.
   Reporter reporter_;
   BadPacketWatch bad_packets_;
+  DropHistory drops_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   std::map<NodeId, ReadCounters> recorders_;               // The last question of each, until it is answered.
   std::uint64_t counter_gaps_ = 0;                         // That the tap has been told of.

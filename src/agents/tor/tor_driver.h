@@ -63,6 +63,12 @@ struct BadPackets {
   Time since = kLongAgo;  // None came earlier.
 };
 
+// What one ToR has dropped since its driver started, as in RackDrops.
+struct DropCounters {
+  ByteCounter all;
+  ByteCounter as_receiver;
+};
+
 // A driver may repeat the last rates while its counters are late. That serves the planner, but a recording
 // must not take them for counts.
 struct CounterCover {
@@ -95,6 +101,8 @@ class TorDriver : public TorQueues {
   [[nodiscard]] virtual CounterCover counter_cover(Time /*now*/) const { return {}; }
   // Of all its ToRs. A driver that cannot count drops shows none.
   [[nodiscard]] virtual Overflow overflow() const { return {}; }
+  // A driver of several ToRs must tell them apart.
+  [[nodiscard]] virtual DropCounters drops(TorId /*tor*/) const { return {overflow().dropped}; }
   // Those that have been counted since the last call.
   virtual std::vector<BadPackets> take_bad_packets() { return {}; }
 

@@ -18,7 +18,7 @@ void HostSurvey::begin(Time now, const std::vector<HostId>& hosts, Outbox& out) 
   under_way_ = true;
   began_at_ = now;
   awaited_ = {hosts.begin(), hosts.end()};
-  for (const HostId host : hosts) out.send(node_of(host), RecordRequest{.events = false});
+  for (const HostId host : hosts) out.send(node_of(host), RecordRequest{.events = false, .drops_ago = 0s});
 }
 
 void HostSurvey::take(HostId host, Record record) {

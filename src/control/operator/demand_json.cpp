@@ -66,16 +66,6 @@ Json circuits_concerned(std::span<const Circuit> lit, const DemandQuestion& ques
   return all;
 }
 
-}  // namespace
-
-Result<DemandQuestion> DemandQuestion::of(const Fabric& fabric, std::int64_t top,
-                                          std::optional<std::int64_t> tor) {
-  if (top < 1 || top > kMostPairs) return bad_input("top must be from 1 to {}", kMostPairs);
-  DemandQuestion question{static_cast<std::size_t>(top)};
-  if (tor) question.tor = HELIO_TRY(tor_id(fabric, *tor));
-  return question;
-}
-
 Survey demand_survey(const Site& site) {
   Survey survey;
   ask_for_optics(site, survey);
@@ -115,7 +105,45 @@ Json demand_json(const Site& site, const Survey& survey, const DemandQuestion& q
   return view;
 }
 
+// A cluster may have thousands of hosts, so only those of the racks that are shown are asked.
+std::set<TorId> racks_shown(const Json& view, const DemandQuestion& question) {
+  std::set<TorId> tors;
+  if (question.tor) tors.insert(*question.tor);
+  for (const Json& pair : view.at("pairs")) {
+    for (const char* end : {"src", "dst"}) tors.emplace(pair.at(end).get<std::uint32_t>());
+  }
+  return tors;
+}
+
+}  // namespace
+
+Result<DemandQuestion> DemandQuestion::of(const Fabric& fabric, std::int64_t top,
+                                          std::optional<std::int64_t> tor, bool drops, std::string_view at,
+                                          Time date) {
+  if (top < 1 || top > kMostPairs) return bad_input("top must be from 1 to {}", kMostPairs);
+  if (!drops && !at.empty()) return bad_input("only drops are remembered, so `at` needs `drops`");
+  DemandQuestion question{static_cast<std::size_t>(top)};
+  if (tor) question.tor = HELIO_TRY(tor_id(fabric, *tor));
+  if (drops) question.drops_ago = at.empty() ? 0s : date - HELIO_TRY(past_time(at, date));
+  return question;
+}
+
+Result<Json> read_demand(const Site& site, const DemandQuestion& question, const Conductor& conduct) {
+  if (question.drops_ago) {
+    std::set<TorId> tors;
+    for (const TorId tor : id_range<TorId>(0, site.fabric.tors)) tors.insert(question.tor.value_or(tor));
+    Json drops = HELIO_TRY(read_drops(site, tors, *question.drops_ago, question.top, conduct));
+    return Json{{"drops", std::move(drops)}};
+  }
+  Survey survey = demand_survey(site);
+  HELIO_TRY(conduct(survey));
+  Json view = demand_json(site, survey, question);
+  view["drops"] = HELIO_TRY(read_drops(site, racks_shown(view, question), 0s, question.top, conduct));
+  return view;
+}
+
 std::string demand_text(const Json& view) {
+  if (!view.contains("pairs")) return drops_table(view.at("drops"));
   constexpr auto kRow = "{:>6} {:>6} {:>10} {:>9}\n";
   std::string text = view.at("pairs").empty() ? "" : fmt::format(kRow, "from", "to", "Gb/s", "circuits");
   for (const Json& pair : view.at("pairs")) {
@@ -131,6 +159,9 @@ std::string demand_text(const Json& view) {
     text += fmt::format("ToRs whose demand is unknown: {}.\n", view.at("unheard_tors").dump());
   if (!view.at("unheard_spines").empty())
     text += fmt::format("Spines whose circuits are unknown: {}.\n", view.at("unheard_spines").dump());
+  const Json& drops = view.at("drops");
+  if (drops.at("racks_dropping") > 0 || drops.at("unheard_tors") > 0)
+    text += "\nOf these racks (--drops asks all):\n" + drops_table(drops);
   return text;
 }
 

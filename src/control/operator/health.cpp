@@ -42,11 +42,19 @@ void judge_traffic(const Json& view, Findings& verdict) {
   verdict.count(Trouble::kNoPath, view.at("unreachable_pairs"), "pair",
                 "of ToRs with no static or rotor path");
   const Json& drops = view.at("drops");
+  const Json& racks = drops.at("racks");
+  const std::string who =
+      racks.empty()
+          ? ""
+          : fmt::format("ToR {} dropped most, {:.4g} Gb/s. `heliostat demand --drops` lists the racks",
+                        racks.front().at("tor").dump(), racks.front().at("gbps").get<double>());
+  // Real ToRs do not count what they deliver, so there is no share to judge by.
+  if (drops.at("share") == 0 && !who.empty()) verdict.notes.push_back("Racks are dropping traffic. " + who);
   if (drops.at("share") <= kMostDroppedShare) return;
   verdict.troubles[Trouble::kDrops].push_back(
-      fmt::format("{:.3g}% of the traffic of the last {} s was dropped, mostly as {}",
+      fmt::format("{:.3g}% of the traffic of the last {} s was dropped, mostly as {}{}{}",
                   100 * drops.at("share").get<double>(), RecentLedger::kWindow / 1s,
-                  drops.at("main_cause").get<std::string>()));
+                  drops.at("main_cause").get<std::string>(), who.empty() ? "" : ". ", who));
 }
 
 void judge_nodes(const Json& view, Findings& verdict) {
@@ -66,7 +74,10 @@ void judge_nodes(const Json& view, Findings& verdict) {
                     "fabric.toml, then run `heliostat cluster restart`",
                     first_names(nodes), keys));
   }
-  verdict.name(Trouble::kMissing, view.at("missing"), "node", "missing");
+  const Json& machines = view.at("missing_machines");
+  const std::string whole = machines.empty() ? "" : ". No process answers on " + first_names(machines);
+  verdict.count(Trouble::kMissing, view.at("missing").size(), "node",
+                fmt::format("missing: {}{}", first_names(view.at("missing")), whole));
   verdict.name(Trouble::kCutOff, view.at("cut_off"), "node", "running but cut off");
   verdict.name(Trouble::kStale, view.at("stale"), "ToR host", "with stale demand");
   if (!view.at("faults").empty())

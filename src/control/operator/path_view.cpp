@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "control/operator/drop_view.h"
+
 namespace heliostat {
 namespace {
 
@@ -112,9 +114,14 @@ Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& 
     for (const std::string& limit : record->limits)
       limits.push_back(fmt::format("{}: {}", node.name(), limit));
   }
+  constexpr std::size_t kMostRacksNamed = 10;
+  Json drops = drops_json(records);
+  const std::vector<RackDrops> racks = dropping_racks(survey);
+  drops["gbps"] = dropped_gbps(racks);
+  drops["racks"] = racks_json(racks, kMostRacksNamed);
   return {
       {"dark_link_packets", dark_link_packets},
-      {"drops", drops_json(records)},
+      {"drops", std::move(drops)},
       {"faults", faults},
       {"circuit_limits", limits},
       {"cut_off", cut.names},

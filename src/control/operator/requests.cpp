@@ -28,13 +28,13 @@ Result<Seconds> time_since(std::string_view text, Time now) {
   return is_span ? -number * Seconds(unit->second) : Seconds(now.time_since_epoch()) - Seconds(number);
 }
 
+}  // namespace
+
 Result<Time> past_time(std::string_view text, Time now) {
   const Seconds ago = HELIO_TRY(time_since(text, now));
   if (ago < 0s || ago > now.time_since_epoch()) return bad_input("`at` must be a time between 1970 and now");
   return now - std::chrono::round<Duration>(ago);
 }
-
-}  // namespace
 
 Result<TorId> tor_id(const Fabric& fabric, std::int64_t number) {
   if (number < 0 || std::cmp_greater_equal(number, fabric.tors))

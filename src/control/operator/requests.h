@@ -7,7 +7,9 @@
 namespace heliostat {
 
 Result<TorId> tor_id(const Fabric& fabric, std::int64_t number);
-// `at` is empty, a Unix time in seconds, or a span before the date `now`, such as -10m.
+// `text` is a date, a Unix time in seconds, or a span before the date `now`, such as -10m.
+Result<Time> past_time(std::string_view text, Time now);
+// `at` is empty, or such a text.
 Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int64_t dst,
                                 std::string_view at = "", Time now = {});
 // To pin the circuit, or else to unpin it.

@@ -165,8 +165,8 @@ Json hosts_json(const Layout& layout, const std::vector<HostId>& hosts, const st
 }
 
 // Those that are silent to us, or to the leader. A controller counts only if it is a member.
-Json missing_json(const Layout& layout, const ControllerStatus& best, const Survey& survey,
-                  const std::set<NodeId>& drained) {
+std::set<NodeId> missing_nodes(const ControllerStatus& best, const Survey& survey,
+                               const std::set<NodeId>& drained) {
   std::set<NodeId> missing;
   for (const NodeId node : survey.silent()) {
     if (node.role != Role::kController) missing.insert(node);
@@ -176,10 +176,27 @@ Json missing_json(const Layout& layout, const ControllerStatus& best, const Surv
   }
   for (const std::uint32_t index : best.silent_collectors) missing.insert({Role::kCollector, index});
   for (const HostId host : best.missing_hosts) missing.insert(node_of(host));
+  std::erase_if(missing, [&](NodeId node) {
+    return survey.other_version().nodes.contains(node) || drained.contains(node);
+  });
+  return missing;
+}
+
+Json missing_json(const Layout& layout, const std::set<NodeId>& missing) {
   Json names = Json::array();
-  for (const NodeId node : missing) {
-    if (!survey.other_version().nodes.contains(node) && !drained.contains(node))
-      names.push_back(described(layout, node));
+  for (const NodeId node : missing) names.push_back(described(layout, node));
+  return names;
+}
+
+// Those with a missing process, and with none that shows a sign of life.
+std::set<std::string> missing_machines(const std::map<NodeId, std::string>& machines,
+                                       const std::set<NodeId>& missing, const Survey& survey) {
+  std::set<std::string> names;
+  for (const auto& [node, machine] : machines) {
+    if (missing.contains(node)) names.insert(machine);
+  }
+  for (const auto& [node, machine] : machines) {
+    if (survey.answers().contains(node) || survey.was_turned_away_by(node)) names.erase(machine);
   }
   return names;
 }
@@ -252,22 +269,27 @@ const ControllerStatus* best_status(const Site& site, std::span<const NodeId> re
   return best;
 }
 
-Survey status_survey(std::span<const NodeId> nodes, bool connected) {
+Survey status_survey(std::span<const NodeId> nodes, bool connected, Duration drops_ago) {
   constexpr Duration kHandshake = 5ms;  // Of the client's own time, on a busy machine.
   constexpr int kPacketsToConnect = 4;
   const Duration handshakes = kHandshake * std::min<std::int64_t>(std::ssize(nodes), Survey::kMostAtOnce);
   Survey survey = connected ? Survey() : Survey(1s + handshakes, kPacketsToConnect * Survey::kUsualGap);
   for (const NodeId node : nodes) {
-    survey.ask(node, node.role == Role::kController ? Message(OperatorRequest{.body = ShowStatus{}})
-                                                    : Message(RecordRequest{.events = false}));
+    survey.ask(node, node.role == Role::kController
+                         ? Message(OperatorRequest{.body = ShowStatus{}})
+                         : Message(RecordRequest{.events = false, .drops_ago = drops_ago}));
   }
   return survey;
 }
 
 Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey,
-                 const std::vector<std::string>& replica_machines) {
+                 const std::map<NodeId, std::string>& machines) {
   std::vector<NodeId> replicas(nodes.begin(), nodes.end());
   std::erase_if(replicas, [](NodeId node) { return node.role != Role::kController; });
+  std::vector<std::string> replica_machines;
+  for (const auto& [node, machine] : machines) {
+    if (node.role == Role::kController) replica_machines.push_back(machine);
+  }
   const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
   const ControllerStatus* found = best_status(site, replicas, survey);
   const ControllerStatus best = found != nullptr ? as_confirmed(*found, survey) : nobody;
@@ -280,6 +302,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
   std::vector<DrainView> done = best.drains;
   std::erase_if(done, [&](const DrainView& drain) { return best.leading && !drain.waits.empty(); });
   const std::set<NodeId> drained = drained_nodes(site, done);
+  const std::set<NodeId> missing = missing_nodes(best, survey, drained);
   Json view = {{"healthy", false},
                {"troubles", Json::array()},
                {"trouble_kinds", Json::array()},
@@ -315,7 +338,8 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},
                {"switches", switches_json(site, best, survey)},
-               {"missing", missing_json(site.layout, best, survey, drained)},
+               {"missing", missing_json(site.layout, missing)},
+               {"missing_machines", missing_machines(machines, missing, survey)},
                {"other_version", other_version_json(survey.other_version())},
                {"ignored_token_files", ignored_token_files_json(nodes, survey)},
                {"clashing_settings", clashing_settings_json(nodes, best, survey)},

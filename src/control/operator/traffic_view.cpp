@@ -39,6 +39,12 @@ void add_growth(const RetargetHistogram& to, const RetargetHistogram& from, Reta
   sum.never_met += to.never_met - from.never_met;
 }
 
+void add_growth(const RetargetStepTotals& to, const RetargetStepTotals& from, RetargetStepTotals& sum) {
+  sum.needs += to.needs - from.needs;
+  for (const RetargetStep step : all_values<RetargetStep>())
+    sum.sums[step] += to.sums[step] - from.sums[step];
+}
+
 }  // namespace
 
 Json TrafficView::take(Time now, const Survey& survey) {
@@ -62,8 +68,9 @@ Json TrafficView::take(Time now, const Survey& survey) {
     const Record& old = found->second;
     if (old.incarnation != record->incarnation || old.as_of >= record->as_of) continue;
     gbps.add(ledger, old.ledger, 8 / static_cast<double>((record->as_of - old.as_of).count()));
-    if (record->host && old.host)
-      add_growth(record->host->retargets, old.host->retargets, interval.retargets);
+    if (!record->host || !old.host) continue;
+    add_growth(record->host->retargets, old.host->retargets, interval.retargets);
+    add_growth(record->host->steps, old.host->steps, interval.steps);
   }
   intervals_.push_back(interval);
   std::erase_if(intervals_, [&](const Interval& old) { return now - old.start > kWindow; });
@@ -78,7 +85,15 @@ Json TrafficView::take(Time now, const Survey& survey) {
 Json TrafficView::retargets_json(Time now) const {
   const Duration dark = site_.fabric.demand_aware.shortest_dark();
   RetargetHistogram recent;
-  for (const Interval& interval : intervals_) add_growth(interval.retargets, {}, recent);
+  RetargetStepTotals steps;
+  for (const Interval& interval : intervals_) {
+    add_growth(interval.retargets, {}, recent);
+    add_growth(interval.steps, {}, steps);
+  }
+  Json means;
+  for (const RetargetStep step : all_values<RetargetStep>())
+    means[name_of(step)] =
+        steps.needs == 0 ? Json() : Json(in_ms(steps.sums[step]) / static_cast<double>(steps.needs));
   const auto quantile_ms = [&](double share) {
     const std::optional<Duration> time = recent.quantile(share, dark);
     return time ? Json(in_ms(*time)) : Json();
@@ -88,7 +103,8 @@ Json TrafficView::retargets_json(Time now) const {
           {"never_met", recent.never_met},
           {"p50_ms", quantile_ms(0.5)},
           {"p99_ms", quantile_ms(0.99)},
-          {"dark_ms", in_ms(dark)}};
+          {"dark_ms", in_ms(dark)},
+          {"steps_ms", std::move(means)}};
 }
 
 }  // namespace heliostat

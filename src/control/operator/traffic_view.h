@@ -24,6 +24,7 @@ class TrafficView {
   struct Interval {
     Time start;
     RetargetHistogram retargets;
+    RetargetStepTotals steps;
   };
 
   [[nodiscard]] nlohmann::ordered_json retargets_json(Time now) const;

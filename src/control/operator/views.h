@@ -11,13 +11,13 @@ namespace heliostat {
 
 // Asks what status_json() and TrafficView need. `nodes` are all those of the cluster, spares included. It
 // waits longer unless the client is `connected` to them from an earlier survey.
-Survey status_survey(std::span<const NodeId> nodes, bool connected = false);
+Survey status_survey(std::span<const NodeId> nodes, bool connected = false, Duration drops_ago = {});
 // The leader's; or without one, that of the replica that knows most. Null if none answered. Dates and
 // generations can mislead, so the switches' choice among logs comes first.
 const ControllerStatus* best_status(const Site& site, std::span<const NodeId> replicas, const Survey& survey);
-// `replica_machines` are by number, and empty without a cluster file.
+// `machines` has that of each of the nodes, and is empty without a cluster file.
 nlohmann::ordered_json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey,
-                                   const std::vector<std::string>& replica_machines = {});
+                                   const std::map<NodeId, std::string>& machines = {});
 std::string status_text(const nlohmann::ordered_json& status);
 
 // Adds the questions whose answers wiring_json() needs.

@@ -278,6 +278,15 @@ void DataPlane::describe(const RecordRequest& request, HostRecord& record) const
   if (request.details && request.next_pair_note) std::ranges::for_each(parts_->senders, &Sender::book_pairs);
 }
 
+TorTotals DataPlane::totals(TorId tor) const {
+  TorTotals totals = parts_->sender(tor).totals();
+  totals.dropped += parts_->receivers.dropped(tor) - ByteCounter();
+  totals.dropped_as_receiver = parts_->receivers.dropped(tor);
+  totals.accepted += parts_->ingress.dropped(tor);
+  totals.dropped += parts_->ingress.dropped(tor);
+  return totals;
+}
+
 void DataPlane::describe(bool details, HostRecord& record) const {
   record.buffered = buffered();
   record.guessed = parts_->context.guessed;
@@ -291,11 +300,7 @@ void DataPlane::describe(bool details, HostRecord& record) const {
     queueing.add(sender.queueing());
     if (details) {
       sender.book_backlogged_pairs();
-      record.tors.push_back(sender.totals());
-      record.tors.back().dropped += parts_->receivers.dropped(tor) - ByteCounter();
-      record.tors.back().dropped_as_receiver = parts_->receivers.dropped(tor);
-      record.tors.back().accepted += parts_->ingress.dropped(tor);
-      record.tors.back().dropped += parts_->ingress.dropped(tor);
+      record.tors.push_back(totals(tor));
     }
     tor = tor.next();
   }

@@ -34,6 +34,7 @@ class DataPlane {
   [[nodiscard]] bool backlogged(TorId tor) const;
   [[nodiscard]] Bytes free_buffer(TorId tor) const;
   [[nodiscard]] Bytes buffered() const;
+  [[nodiscard]] TorTotals totals(TorId tor) const;
   // The most that any step has been settled late.
   [[nodiscard]] Duration longest_lag() const;
   // Those bytes, and all others that the ledger has yet to count: at servers, in steps and in frames.

@@ -54,6 +54,10 @@ class EmulatedDriver final : public TorDriver {
     return {channel_.dropped.load(std::memory_order_relaxed),
             channel_.queued.load(std::memory_order_relaxed)};
   }
+  [[nodiscard]] DropCounters drops(TorId tor) const override {
+    return {queues(tor).dropped.load(std::memory_order_relaxed),
+            queues(tor).dropped_as_receiver.load(std::memory_order_relaxed)};
+  }
 
  private:
   [[nodiscard]] const HostChannel::Queues& queues(TorId tor) const {

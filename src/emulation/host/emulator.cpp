@@ -88,6 +88,7 @@ Time Emulator::tick(Time now, Outbox& out) {
     std::ranges::copy(plane_.take_bytes_moved(), std::back_inserter(events));
   channel_.events.put_all(events);
   show_queues(now);
+  show_drops(now);
   // After the flush, when no bytes are between the queues and the link accounts.
   for (const auto& [observer, request] : std::exchange(observers_, {})) answer(now, observer, request, out);
   return next;
@@ -153,6 +154,18 @@ void Emulator::show_queues(Time now) {
   for (TorId tor = site_.layout.first_tor(host_); HostChannel::Queues & queues : channel_.queues) {
     queues.free_buffer.store(plane_.free_buffer(tor), std::memory_order_relaxed);
     queues.backlogged.store(plane_.backlogged(tor), std::memory_order_relaxed);
+    tor = tor.next();
+  }
+}
+
+// The agent reads these once a second.
+void Emulator::show_drops(Time now) {
+  if (now < show_drops_at_) return;
+  show_drops_at_ = now + 100ms;
+  for (TorId tor = site_.layout.first_tor(host_); HostChannel::Queues & queues : channel_.queues) {
+    const TorTotals totals = plane_.totals(tor);
+    queues.dropped.store(totals.dropped, std::memory_order_relaxed);
+    queues.dropped_as_receiver.store(totals.dropped_as_receiver, std::memory_order_relaxed);
     tor = tor.next();
   }
 }

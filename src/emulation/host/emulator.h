@@ -47,6 +47,7 @@ class Emulator final : public Node, private CounterListener {
   Time follow_agent();
   void follow_orders(Time now);
   void show_queues(Time now);
+  void show_drops(Time now);
   void answer(Time now, NodeId observer, const RecordRequest& request, Outbox& out);
   [[nodiscard]] bool is_spine(NodeId node) const;
 
@@ -67,6 +68,7 @@ class Emulator final : public Node, private CounterListener {
   EarlyBatches early_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   Time show_queues_at_ = kLongAgo;
+  Time show_drops_at_ = kLongAgo;
   OrderProgress progress_;
 };
 

@@ -22,6 +22,8 @@ struct HostChannel {
   struct Queues {
     std::atomic<Bytes> free_buffer;
     std::atomic<bool> backlogged;
+    std::atomic<ByteCounter> dropped;  // These two are as in DropCounters.
+    std::atomic<ByteCounter> dropped_as_receiver;
   };
 
   HostChannel(const Site& site, HostId host) : queues(site.layout.tors_of(host).size()) {

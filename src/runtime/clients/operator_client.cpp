@@ -58,6 +58,12 @@ std::vector<NodeId> all_nodes_of(const Cluster& cluster) {
   return nodes;
 }
 
+std::map<NodeId, std::string> machines_of(const Cluster& cluster) {
+  std::map<NodeId, std::string> machines;
+  for (const Member& member : cluster.members) machines[member.id] = cluster.present_address(member.id).host;
+  return machines;
+}
+
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
                                       const CallOptions& options) {
   auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));

@@ -36,6 +36,8 @@ std::vector<NodeId> replicas_of(const Cluster& cluster);
 
 // And every other process.
 std::vector<NodeId> all_nodes_of(const Cluster& cluster);
+// Where the cluster file places each by now.
+std::map<NodeId, std::string> machines_of(const Cluster& cluster);
 // The other processes on their machines.
 std::vector<NodeId> neighbours_of_controllers(const Cluster& cluster);
 

@@ -284,11 +284,34 @@ Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
   return body;
 }
 
-Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
+std::string_view at_of(const HttpRequest& request) {
   const auto at = request.query.find("at");
-  return explain_request(fabric, HELIO_TRY(number<int>(request, "src")),
-                         HELIO_TRY(number<int>(request, "dst")),
-                         at == request.query.end() ? std::string_view() : at->second, date_now());
+  return at == request.query.end() ? std::string_view() : at->second;
+}
+
+Conductor surveying_with(const Cluster& cluster, IdleRuntimes& idle) {
+  return [&](Survey& survey) -> Result<> {
+    std::unique_ptr<Runtime> runtime = HELIO_TRY(idle.take());
+    HELIO_TRY(conduct(cluster, survey, *runtime));
+    // The next survey would take a late answer for its own.
+    if (survey.unanswered().empty()) idle.give_back(std::move(runtime));
+    return {};
+  };
+}
+
+Result<HttpResponse> explain(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                             const HttpRequest& request) {
+  CallOptions options = HELIO_TRY(call_options(request, *idle));
+  const auto turn = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
+  options.leaderless = turn.leaderless;
+  const int src = HELIO_TRY(number<int>(request, "src"));
+  const int dst = HELIO_TRY(number<int>(request, "dst"));
+  const Explain pair = HELIO_TRY(explain_request(cluster.site->fabric, src, dst, at_of(request), date_now()));
+  const OperatorReply reply = HELIO_TRY(call_controller(cluster, pair, options));
+  if (reply.outcome != Outcome::kDone) return outcome_response(reply);
+  Json outcome = outcome_json(reply);
+  add_pair_drops(*cluster.site, pair, date_now(), surveying_with(cluster, *idle), outcome);
+  return HttpResponse{.body = to_text(outcome, -1)};
 }
 
 Result<HttpResponse> show_demand(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
@@ -298,14 +321,12 @@ Result<HttpResponse> show_demand(const Cluster& cluster, const std::shared_ptr<I
   if (request.query.contains("top"))
     top = HELIO_TRY(number<std::int64_t>(request, "top", 1, DemandQuestion::kMostPairs));
   if (request.query.contains("tor")) tor = HELIO_TRY(number<int>(request, "tor"));
-  const DemandQuestion question = HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top, tor));
+  const bool drops = HELIO_TRY(flag(request, "drops"));
+  const DemandQuestion question =
+      HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top, tor, drops, at_of(request), date_now()));
   const auto turn = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
-  std::unique_ptr<Runtime> runtime = HELIO_TRY(idle->take());
-  Survey survey = demand_survey(*cluster.site);
-  HELIO_TRY(conduct(cluster, survey, *runtime));
-  // The next survey would take a late answer for its own.
-  if (survey.unanswered().empty()) idle->give_back(std::move(runtime));
-  return HttpResponse{.body = to_text(demand_json(*cluster.site, survey, question), -1)};
+  const Json view = HELIO_TRY(read_demand(*cluster.site, question, surveying_with(cluster, *idle)));
+  return HttpResponse{.body = to_text(view, -1)};
 }
 
 Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
@@ -407,8 +428,8 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
   return {
       observing("/v1/status", &Observer::status),
       observing("/v1/live", &Observer::live),
-      {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst", "at"}, calling(explain)},
-      {"GET", "/v1/demand", Permission::kView, kCallCost, {"top", "tor"}, bound(show_demand)},
+      {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst", "at"}, bound(explain)},
+      {"GET", "/v1/demand", Permission::kView, kCallCost, {"top", "tor", "drops", "at"}, bound(show_demand)},
       {"GET", "/v1/schedule", Permission::kView, kCallCost, {}, bound(show_wiring)},
       with_body(changing("/v1/schedule", apply, {"keep_planning", "at", "force", "dry_run"})),
       changing("/v1/rollback", roll_back, {"before", "force"}),

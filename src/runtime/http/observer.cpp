@@ -47,7 +47,7 @@ class SurveySlice final : public Node {
 };
 
 Json judged_status(const Cluster& cluster, const Survey& survey) {
-  Json view = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.present_replica_machines());
+  Json view = status_json(*cluster.site, all_nodes_of(cluster), survey, machines_of(cluster));
   // A replica read its fabric.toml when it started, and `replicas` shows the settings that it uses now.
   view["unused_settings"] = Json::object();
   judge_health(view);

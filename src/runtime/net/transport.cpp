@@ -39,7 +39,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (reports != nullptr && to.role == Role::kController && !mesh_.connected(to)) unreached_leader_ = to;
     if (reports != nullptr && packs_reports(*site_)) {
       return mesh_.send(to, {.kind = FrameKind::kPackedReports},
-                        [&](std::string& out) { packers_[to].pack(*reports, out); });
+                        [&](std::string& out) { packers_[to].pack(*reports, out, mesh_.version_for(to)); });
     }
     if (const auto* echo = std::get_if<Echo>(&message); echo != nullptr && echo->is_answer)
       return route(to, with_connection(to, *echo));
