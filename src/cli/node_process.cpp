@@ -87,7 +87,7 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
   const std::filesystem::path file = cluster.folder / kDevicesFileName;
   auto listed = HELIO_TRY(load_devices(file, site.fabric, site.cabling));
   std::shared_ptr<CleanStops> stops;
-  GrpcDrivers real(runtime);
+  GrpcDrivers real(runtime, std::ssize(site.cabling.devices(spine)));
   std::vector<std::unique_ptr<SwitchDriver>> drivers;
   for (const DeviceId id : site.cabling.devices(spine)) {
     std::unique_ptr<SwitchDriver>& driver = drivers.emplace_back();

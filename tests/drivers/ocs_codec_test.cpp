@@ -71,7 +71,8 @@ TEST_F(OcsCodecTest, KnowsOtherPeoplesCrossConnectsByTheirOwnNames) {
 TEST_F(OcsCodecTest, EscapesTheNameOfACrossConnect) {
   const GnmiNotification table{
       .updates = {{"/", R"([{"cross_connect_id":"patch[1]","a_side":"17A","b_side":"1B"}])"}}};
-  EXPECT_THAT(connections(table)[TorId(0)].fed_by, testing::EndsWith(R"([cross_connect_id=patch[1\]])"));
+  EXPECT_THAT(connections(table)[TorId(0)].fed_by.view(),
+              testing::EndsWith(R"([cross_connect_id=patch[1\]])"));
 }
 
 TEST_F(OcsCodecTest, FindsAStatusInAnyBranchAboveIt) {

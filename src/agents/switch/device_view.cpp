@@ -48,9 +48,14 @@ void DeviceView::send_setting(const PortSetting& setting) {
 void DeviceView::find_cleared() {
   cleared_.clear();
   if (!in_contact_) return;
+  // Most polls are for the news of another device.
+  if (!std::exchange(sent_since_poll_, false) && news_.clearing == said_clearing_) return;
+  for (const TorId src : said_clearing_) ports_[src].said_clearing = false;
+  said_clearing_ = news_.clearing;
+  for (const TorId src : said_clearing_) ports_[src].said_clearing = true;
   std::erase_if(clearing_, [&](TorId src) {
     Port& port = ports_[src];
-    if (port.unsent || std::ranges::binary_search(news_.clearing, src)) return false;
+    if (port.unsent || port.said_clearing) return false;
     port.clearing = false;
     if (port.blocked || !can_light(src)) cleared_.push_back(src);
     return true;
@@ -59,7 +64,8 @@ void DeviceView::find_cleared() {
 
 bool DeviceView::can_light(TorId src) const {
   const TorId dst = matching_.dst_of(src);
-  return dst != kNoTor && !std::ranges::binary_search(failed_, SwitchPort{src, false}) &&
+  if (dst == kNoTor || failed_.empty()) return dst != kNoTor;
+  return !std::ranges::binary_search(failed_, SwitchPort{src, false}) &&
          !std::ranges::binary_search(failed_, SwitchPort{dst, true});
 }
 
@@ -78,6 +84,7 @@ bool DeviceView::flush(Time now, Authority authority) {
 void DeviceView::end_batch() {
   for (const PortSetting& setting : batch_) ports_[setting.src].unsent = false;
   batch_.clear();
+  sent_since_poll_ = true;
 }
 
 // A move that has been replaced or has failed is never reported lit, so only the time says that it is over.
@@ -127,7 +134,8 @@ void DeviceView::poll(Time now) {
       });
   news_.ports.clear();
   find_cleared();
-  locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
+  locking_.take_due(
+      now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
   poll_due_ = std::min({next, watch_for_life(now), flaps_.next_review(),
                         locking_.next([](Time /*at*/, TorId /*src*/) { return true; })});
 }

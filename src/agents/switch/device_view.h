@@ -65,6 +65,7 @@ class DeviceView final : public SpineView {
     bool blocked = false;
     bool unsent = false;  // So any report is of an earlier setting.
     bool clearing = false;
+    bool said_clearing = false;  // It is in `said_clearing_`.
   };
 
   void send(TorId src);
@@ -93,6 +94,7 @@ class DeviceView final : public SpineView {
   std::vector<SwitchPort> failed_;  // Or set aside.
   PortTimers locking_;
   std::vector<TorId> clearing_;
+  std::vector<TorId> said_clearing_;  // The driver's list, as find_cleared() last saw it.
   std::vector<TorId> cleared_;
   std::vector<PortSetting> batch_;
   DeviceNews news_;
@@ -104,6 +106,7 @@ class DeviceView final : public SpineView {
   bool in_contact_ = false;
   bool unheard_ = false;  // For `quiet_after`, so it may have lost its power and its light.
   bool adopted_ = false;
+  bool sent_since_poll_ = false;
   bool failures_changed_ = false;
   std::uint64_t repeated_moves_ = 0;
 };

@@ -22,6 +22,14 @@ Mover::Mover(const Site& site, SpineId spine, const SwitchDrivers& drivers, Host
   prepared_.prefetch(src);
 }
 
+// A port that is about to move also looks at the one that has its receiver.
+[[gnu::always_inline]] inline void Mover::prefetch_for_step(TorId src) const {
+  prefetch(src);
+  const TorId dst = target_.dst_of(src) != kNoTor ? target_.dst_of(src) : prepared_.matching().dst_of(src);
+  if (const TorId rival = dst == kNoTor ? kNoTor : mirrors_.src_of(dst); rival != kNoTor && rival != src)
+    prefetch(rival);
+}
+
 Time Mover::retarget(Time now, const SwitchCommand& command) {
   // A whole matching stands for every epoch that was missed.
   first_epoch_ = command.whole ? last_epoch_.next() : command.stamp.epoch;
@@ -32,9 +40,14 @@ Time Mover::retarget(Time now, const SwitchCommand& command) {
     for (const Change& change : command.changes) wanted.connect(change.src, change.dst);
     for (const TorId src : wanted.tors()) began = std::min(began, aim(now, src, wanted.dst_of(src)));
   } else {
-    for_each_ahead<kPortsAhead>(
-        command.changes, [&](const Change& change) { prefetch(change.src); },
-        [&](const Change& change) { began = std::min(began, aim(now, change.src, change.dst)); });
+    const auto load = [&](const Change& change) {
+      prefetch(change.src);
+      const TorId displaced = change.dst == kNoTor ? kNoTor : target_.src_of(change.dst);
+      if (displaced != kNoTor) prefetch_port(ports_, displaced);
+    };
+    for_each_ahead<kPortsAhead>(command.changes, load, [&](const Change& change) {
+      began = std::min(began, aim(now, change.src, change.dst));
+    });
   }
   if (!command.blackout) return began;
   for (const TorId src : target_.tors()) {
@@ -155,7 +168,8 @@ void Mover::advance(Time now, Authority authority) {
   rests_.expire(now);
   if (now >= moves_from_) awaiting_leases_.drain([&](TorId src) { to_step_.add(src); });
   const auto step_all = [&] {
-    drain_ahead(to_step_, [&](TorId src) { prefetch(src); }, [&](TorId src) { step(now, src); });
+    drain_ahead(
+        to_step_, [&](TorId src) { prefetch_for_step(src); }, [&](TorId src) { step(now, src); });
   };
   do {  // An emulated device may answer at once.
     device_.poll(now);
@@ -217,7 +231,7 @@ void Mover::step(Time now, TorId src) {
   const TorId dst = target_.dst_of(src);
   const bool connected = dst == mirrors_.dst_of(src);
   const bool carrying = carries(now, src);
-  unreceived_.erase(src);
+  if (!unreceived_.empty()) unreceived_.erase(src);
   if (!carrying) recall(now, src);  // The devices no longer vouch for it.
   const bool complete = connected && carrying && wanted_both_ways(src, dst);
   if (!complete) unfinished_.add(src);
@@ -395,19 +409,18 @@ void Mover::note_stuck_behind(TorId holder) {
 }
 
 void Mover::list_unfinished(Time now, SwitchStatus& status) {
-  unfinished_.drain([&](TorId src) {
+  unfinished_.keep_if([&](TorId src) {
     const TorId dst = target_.dst_of(src);
     const TorId held = device_.blocked(src) ? kNoTor : mirrors_.dst_of(src);
-    if (dst != kNoTor &&
-        (held != dst || !carries(now, src) || ports_[src].must_move || !wanted_both_ways(src, dst)))
-      status.dark.push_back(src);
-    if (ports_[src].lacks == Way::kNoFibre) status.unrouted.push_back(src);
-    if ((held != kNoTor && held != dst) || device_.clearing(src)) status.uncleared.push_back(src);
+    const bool dark = dst != kNoTor && (held != dst || !carries(now, src) || ports_[src].must_move ||
+                                        !wanted_both_ways(src, dst));
+    const bool unrouted = ports_[src].lacks == Way::kNoFibre;
+    const bool uncleared = (held != kNoTor && held != dst) || device_.clearing(src);
+    if (dark) status.dark.push_back(src);
+    if (unrouted) status.unrouted.push_back(src);
+    if (uncleared) status.uncleared.push_back(src);
+    return dark || unrouted || uncleared;
   });
-  for (std::vector<TorId>* list : {&status.dark, &status.uncleared, &status.unrouted}) {
-    std::ranges::sort(*list);
-    for (const TorId src : *list) unfinished_.add(src);
-  }
 }
 
 void Mover::take_news(Time now, SwitchStatus& status) {

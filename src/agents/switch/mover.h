@@ -4,6 +4,7 @@
 #include <boost/container/flat_set.hpp>
 
 #include "agents/switch/host_sessions.h"
+#include "agents/switch/ordered_ports.h"
 #include "agents/switch/prepared.h"
 #include "agents/switch/rests.h"
 #include "agents/switch/spine_view.h"
@@ -103,6 +104,7 @@ class Mover : public SessionListener {
   };
 
   void prefetch(TorId src) const;
+  void prefetch_for_step(TorId src) const;
   Time aim(Time now, TorId src, TorId dst);
   void unsettle(Time now, TorId src);
   void count_as_moving(Port& port);
@@ -144,7 +146,7 @@ class Mover : public SessionListener {
   WorkList<TorId> to_step_;
   WorkList<TorId> awaiting_leases_;  // Those of earlier boots.
   WorkList<TorId> awaiting_fibre_;
-  WorkList<TorId> unfinished_;  // Has every port that the next status must list.
+  OrderedPorts unfinished_;  // Has every port that the next status must list.
   std::unique_ptr<SpineView> view_;
   SpineView& device_ = *view_;
   const Matching& mirrors_ = view_->matching();

@@ -22,6 +22,8 @@ inline bool has_devices(const std::filesystem::path& cluster_folder) {
 struct Cable {
   std::string a;  // The input.
   std::string b;
+
+  friend bool operator==(const Cable&, const Cable&) = default;
 };
 using Cables = IdVector<TorId, Cable>;
 

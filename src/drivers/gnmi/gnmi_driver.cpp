@@ -1,5 +1,6 @@
 #include "drivers/gnmi/gnmi_driver.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -46,8 +47,10 @@ Duration longest_move(const Fabric& fabric) {
 class GnmiDriver final : public SwitchDriver {
  public:
   GnmiDriver(DeviceSettings device, const Fabric& fabric, ConnectToDevice connect, std::function<void()> wake,
-             std::shared_ptr<CleanStops> stops, std::function<void()> before_leaving)
+             std::shared_ptr<CleanStops> stops, DriverNeighbours neighbours)
       : device_(std::move(device)),
+        codec_(neighbours.codec ? std::move(neighbours.codec) : make_ocs_codec(device_)),
+        head_start_(neighbours.head_start),
         state_lag_(kTimeToReport + (2 * fabric.demand_aware.longest_dark())),
         settings_{.can_block = !device_.model.block_path.empty(),
                   .dark = longest_move(fabric),
@@ -58,11 +61,15 @@ class GnmiDriver final : public SwitchDriver {
                   .shortest_move = fabric.demand_aware.reconfiguration,
                   .numbering = device_.numbering,
                   .outputs_show_light = device_.model.is_sonic() || device_.two_way,
-                  .two_way = device_.two_way},
+                  .two_way = device_.two_way,
+                  .beat = neighbours.beat},
         connect_(std::move(connect)),
-        wake_(std::move(wake)),
+        wake_([this, wake = std::move(wake)] {
+          stirred_ = true;
+          wake();
+        }),
         stops_(std::move(stops)),
-        before_leaving_(std::move(before_leaving)),
+        before_leaving_(std::move(neighbours.before_leaving)),
         keeper_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
   GnmiDriver(const GnmiDriver&) = delete;
   GnmiDriver& operator=(const GnmiDriver&) = delete;
@@ -78,6 +85,7 @@ class GnmiDriver final : public SwitchDriver {
 
   void apply(Time /*now*/, Authority authority, std::span<const PortSetting> batch) override {
     Lock lock(mutex_);
+    stirred_ = true;
     if (std::exchange(authority_, authority) == Authority()) keeper_wakes_.notify_one();
     if (session_) session_->apply(batch);
     send_what_is_due(lock);
@@ -85,6 +93,8 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   Time poll(Time now, DeviceNews& news) override {
+    if (!stirred_ && now < next_poll_) return next_poll_;
+    stirred_ = false;
     Lock lock(mutex_);
     send_what_is_due(lock);
     news.lost = std::exchange(lost_, false);
@@ -295,6 +305,7 @@ class GnmiDriver final : public SwitchDriver {
 
   // For the threads that do not poll.
   void follow_up(Lock& lock) {
+    stirred_ = true;
     if (session_ && session_->reading_due() == kLongAgo) keeper_wakes_.notify_one();
     const bool news = session_ && session_->has_news();
     if (news) unlocked(lock, wake_);
@@ -309,7 +320,7 @@ class GnmiDriver final : public SwitchDriver {
       const Time now = clock_now();
       const bool claims =
           std::exchange(claim_wanted_, false) || (claim_.arbitrates() && claimed_ != authority_);
-      if (!claims && now < session_->set_due()) return;
+      if (!claims && !session_->may_send(now)) return;
       const ConfigChanges changes = session_->next_set(now);
       if (session_->reading_due() <= now) keeper_wakes_.notify_one();
       if (changes.empty() && !claims) return;
@@ -383,9 +394,12 @@ class GnmiDriver final : public SwitchDriver {
     lock.lock();
   }
 
+  [[nodiscard]] Duration first_wait(Duration period) const { return period - (head_start_ % period); }
+
   // It has a thread of its own, so that a reading that hangs cannot hide a device that has frozen.
   void keep_probing(GnmiTarget& target) {
-    for (int refusals = 0; pause(contact_.get_token(), kProbePeriod);) {
+    Duration wait = first_wait(kProbePeriod);
+    for (int refusals = 0; pause(contact_.get_token(), std::exchange(wait, kProbePeriod));) {
       Lock lock(mutex_);
       const Time sent_at = clock_now();
       probe_owed_since_ = std::min(probe_owed_since_, sent_at);
@@ -408,7 +422,8 @@ class GnmiDriver final : public SwitchDriver {
   // Whoever claims the device waits for its timeout before it moves a circuit. By then ours must have
   // stopped.
   void keep_checking_claim(GnmiTarget& target) {
-    while (pause(contact_.get_token(), std::clamp(device_.timeout / 3, kRetryPause, kProbePeriod))) {
+    const Duration period = std::clamp(device_.timeout / 3, kRetryPause, kProbePeriod);
+    for (Duration wait = first_wait(period); pause(contact_.get_token(), wait); wait = period) {
       Lock lock(mutex_);
       const ElectionId id = rank(claimed_, contacts_);
       if (!claim_.arbitrates() || !claim_.holds(id)) continue;
@@ -469,7 +484,7 @@ class GnmiDriver final : public SwitchDriver {
   // subscription as trustworthy as it was, so it is only tried again.
   Result<> watch(DeviceReader& reader) {
     Lock lock(mutex_);
-    Time round_at = clock_now() + kProbePeriod;
+    Time round_at = clock_now() + first_wait(kProbePeriod);
     Time config_from = kLongAgo;
     const auto config_due = [&] {
       return session_ ? std::max(session_->reading_due(), config_from) : kNever;
@@ -558,7 +573,8 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   const DeviceSettings device_;
-  const std::unique_ptr<OcsCodec> codec_ = make_ocs_codec(device_);
+  const std::shared_ptr<const OcsCodec> codec_;
+  const Duration head_start_;
   const Duration state_lag_;  // The longest from when a Set lands until the state shows all that it did.
   const SessionSettings settings_;
   const ConnectToDevice connect_;
@@ -566,6 +582,8 @@ class GnmiDriver final : public SwitchDriver {
   const std::shared_ptr<CleanStops> stops_;
   const std::function<void()> before_leaving_;
   std::stop_source out_of_time_;
+  // Something has happened since the last poll. An agent polls all of its drivers for the news of any one.
+  std::atomic<bool> stirred_ = true;
   DeviceClaim claim_{*codec_, device_};  // The keeper's between sessions. The mutex guards it during one.
 
   mutable std::mutex mutex_;  // Guards all that follows.
@@ -603,9 +621,9 @@ class GnmiDriver final : public SwitchDriver {
 std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const Fabric& fabric,
                                                ConnectToDevice connect, std::function<void()> wake,
                                                std::shared_ptr<CleanStops> stops,
-                                               std::function<void()> before_leaving) {
+                                               DriverNeighbours neighbours) {
   return std::make_unique<GnmiDriver>(std::move(device), fabric, std::move(connect), std::move(wake),
-                                      std::move(stops), std::move(before_leaving));
+                                      std::move(stops), std::move(neighbours));
 }
 
 }  // namespace heliostat

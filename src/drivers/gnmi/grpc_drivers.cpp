@@ -2,6 +2,7 @@
 
 #include "drivers/gnmi/certificate_check.h"
 #include "drivers/gnmi/device_login.h"
+#include "drivers/gnmi/set_beat.h"
 #include "drivers/grpc/client.h"
 #include "runtime/runtime.h"
 
@@ -50,8 +51,16 @@ std::unique_ptr<SwitchDriver> GrpcDrivers::make(DeviceSettings device, const Fab
   const auto wake = [&runtime = runtime_, loop = loop_] {
     if (!loop->wake()) runtime.post([] {});
   };
+  constexpr Duration kBetweenAudits = 53ms;
+  constexpr int kLeastBeatsInMove = 5;
+  const Duration beat =
+      std::min(devices_ * SetBeat::kPeriodForDevice, fabric.demand_aware.reconfiguration / kLeastBeatsInMove);
+  DriverNeighbours neighbours{.before_leaving = [loop = loop_] { loop->run_alone(); },
+                              .codec = codecs_.for_device(device),
+                              .head_start = drivers_made_++ * kBetweenAudits,
+                              .beat = beat};
   return make_gnmi_driver(std::move(device), fabric, std::move(connection), wake, std::move(stops),
-                          [loop = loop_] { loop->run_alone(); });
+                          std::move(neighbours));
 }
 
 }  // namespace heliostat

@@ -23,7 +23,7 @@ Result<ConnectToDevice> connect_by_grpc(const DeviceSettings& device, const std:
 // Only for the runtime's thread. The runtime outlives the drivers, and this need not.
 class GrpcDrivers {
  public:
-  explicit GrpcDrivers(Runtime& runtime) : runtime_(runtime) {}
+  GrpcDrivers(Runtime& runtime, std::int64_t devices) : runtime_(runtime), devices_(devices) {}
 
   Result<ConnectToDevice> connect(const DeviceSettings& device);  // As connect_by_grpc().
   std::unique_ptr<SwitchDriver> make(DeviceSettings device, const Fabric& fabric, ConnectToDevice connection,
@@ -31,7 +31,10 @@ class GrpcDrivers {
 
  private:
   Runtime& runtime_;
+  std::int64_t devices_;
   std::shared_ptr<GrpcLoop> loop_;
+  SharedCodecs codecs_;
+  int drivers_made_ = 0;
 };
 
 }  // namespace heliostat

@@ -113,6 +113,16 @@ std::vector<std::string> deleted_paths(const GnmiNotification& notification, con
   return {table.path + '/' + rows.begin().key()};
 }
 
+// For about as many rows as the notification has room for.
+void make_room(const GnmiNotification& notification, StateChanges& changes) {
+  constexpr std::size_t kLettersOfRow = 56;
+  std::size_t rows = notification.updates.size();
+  for (const GnmiUpdate& update : notification.updates) rows += update.value.size() / kLettersOfRow;
+  changes.peers.reserve(rows);
+  changes.sources.reserve(rows);
+  changes.statuses.reserve(rows);
+}
+
 struct NameHash : std::hash<std::string_view> {
   using is_transparent = void;
 };
@@ -145,6 +155,7 @@ class Codec final : public OcsCodec {
 
   [[nodiscard]] Result<StateChanges> read_state(const GnmiNotification& notification) const override {
     StateChanges changes;
+    make_room(notification, changes);
     const LeafFinder::Found take_peer = [&](std::string_view name, std::string_view peer) {
       const bool cabled = for_ports_named(name, [&](SwitchPort port) {
         if (port.receives) {
@@ -238,7 +249,7 @@ class Codec final : public OcsCodec {
     for (const auto& [src, peer] : changes.disconnect) {
       const auto [from, to] = in_order(src, peer.tor);
       set.deletes.push_back(
-          connection_path_.fill(cabling_[from].a, to == kNoTor ? peer.uncabled : cabling_[to].b));
+          connection_path_.fill(cabling_[from].a, to == kNoTor ? peer.uncabled.view() : cabling_[to].b));
     }
     if (two_way_) {
       std::ranges::sort(set.deletes);
@@ -314,7 +325,7 @@ class Codec final : public OcsCodec {
   [[nodiscard]] Peer peer_named(std::string_view name) const {
     const std::optional<SwitchPort> port = name.empty() ? std::nullopt : port_named(name);
     if (port && port->receives) return {port->tor};
-    return {.uncabled = std::string(name == "0" ? "" : name)};
+    return {.uncabled = name == "0" ? "" : name};
   }
   [[nodiscard]] PortStatus status_named(std::string_view name) const {
     if (name.empty()) return PortStatus::kAbsent;
@@ -382,6 +393,21 @@ class Codec final : public OcsCodec {
 
 std::unique_ptr<OcsCodec> make_ocs_codec(const DeviceSettings& device) {
   return std::make_unique<Codec>(device);
+}
+
+struct SharedCodecs::Entry {
+  const DeviceSettings device;
+  const Codec codec{device};
+};
+
+std::shared_ptr<const OcsCodec> SharedCodecs::for_device(const DeviceSettings& device) {
+  const auto terms = [](const DeviceSettings& each) {
+    return std::tie(each.two_way, each.model, each.cabling);
+  };
+  auto found = std::ranges::find_if(entries_,
+                                    [&](const auto& entry) { return terms(entry->device) == terms(device); });
+  if (found == entries_.end()) found = entries_.insert(found, std::make_shared<const Entry>(device));
+  return {*found, &(*found)->codec};
 }
 
 }  // namespace heliostat

@@ -35,4 +35,16 @@ class OcsCodec {
 // The settings outlive it.
 std::unique_ptr<OcsCodec> make_ocs_codec(const DeviceSettings& device);
 
+// Gives devices that have the same model and the same names for their ports one codec. Its tables then stay
+// in the cache as an agent turns from one device to the next. The codecs may outlive this.
+class SharedCodecs {
+ public:
+  std::shared_ptr<const OcsCodec> for_device(const DeviceSettings& device);
+
+ private:
+  struct Entry;
+
+  std::vector<std::shared_ptr<const Entry>> entries_;
+};
+
 }  // namespace heliostat

@@ -41,16 +41,26 @@ std::string without_modules(std::string_view path) {
   return plain;
 }
 
-PathPattern::PathPattern(std::string_view pattern)
-    : before_(without_modules(pattern.substr(0, pattern.find('{')))) {
-  after_ = without_modules(pattern).substr(before_.size());
-  after_.erase(0, after_.find('}') + 1);
+PathPattern::PathPattern(std::string_view pattern) {
+  const auto ends_of = [](std::string_view text) {
+    return Ends(text.substr(0, text.find('{')), text.substr(text.find('}') + 1));
+  };
+  as_given_ = ends_of(pattern);
+  plain_ = ends_of(without_modules(pattern));
 }
 
-std::optional<std::string_view> PathPattern::match(std::string_view path) const {
-  const std::size_t fixed = before_.size() + after_.size();
-  if (path.size() <= fixed || !path.starts_with(before_) || !path.ends_with(after_)) return std::nullopt;
-  return path.substr(before_.size(), path.size() - fixed);
+std::optional<std::string> PathPattern::match(std::string_view path) const {
+  const auto between = [](std::string_view text, const Ends& ends) -> std::optional<std::string> {
+    const auto& [before, after] = ends;
+    const std::size_t fixed = before.size() + after.size();
+    if (text.size() <= fixed || !text.starts_with(before) || !text.ends_with(after)) return std::nullopt;
+    return std::string(text.substr(before.size(), text.size() - fixed));
+  };
+  // Most clients spell a path as the pattern does, and then nothing need be copied.
+  if (std::optional<std::string> found = between(path, as_given_)) return found;
+  // A key ends the pattern or it does not, whatever the modules.
+  if (path.ends_with(']') != plain_.second.ends_with(']')) return std::nullopt;
+  return between(without_modules(path), plain_);
 }
 
 }  // namespace heliostat

@@ -42,6 +42,7 @@ struct OcsModel {
   static constexpr const char* kYangPeerPath =
       "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/target_simplex_port_id";
 
+  friend bool operator==(const OcsModel&, const OcsModel&) = default;
   [[nodiscard]] bool is_sonic() const { return status_path.contains("/OCS_PORT"); }
 
   // Calls `key` with each name, its field, and what the field must contain.
@@ -92,12 +93,15 @@ class PathPattern {
  public:
   explicit PathPattern(std::string_view pattern);
 
-  // What takes the place of the placeholder in a path without modules.
-  [[nodiscard]] std::optional<std::string_view> match(std::string_view path) const;
+  // What takes the place of the placeholder. The path may name modules or not.
+  [[nodiscard]] std::optional<std::string> match(std::string_view path) const;
 
  private:
-  std::string before_;
-  std::string after_;
+  // The text on each side of the placeholder.
+  using Ends = std::pair<std::string, std::string>;
+
+  Ends as_given_;
+  Ends plain_;  // Without modules.
 };
 
 }  // namespace heliostat

@@ -49,9 +49,19 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
   }
 }
 
+// An entry of `ports_` lies in two lines.
+[[gnu::always_inline]] inline void OcsSession::prefetch(TorId src) const {
+  prefetch_port(ports_, src);
+  __builtin_prefetch(&ports_[src].leaving, 1);
+  prefetch_port(state_, src);
+}
+
 Result<> OcsSession::take(Time now, const StateChanges& changes) {
   if (changes.all_gone) return failed("it has dropped the state of its ports");
   heard_at_ = now;
+  // A device's tables fit in the cache, but another device has had it since.
+  for (const auto& [port, status] : changes.statuses)
+    port.receives ? prefetch_port(state_, port.tor) : prefetch(port.tor);
   for (const auto& [src, peer] : changes.peers) {
     const Port& port = ports_[src];
     if (port.shown && now >= port.rests_until && !peer.none() && peer != port.config.peer &&
@@ -190,6 +200,7 @@ bool OcsSession::clearing(const Port& port) const {
 
 void OcsSession::apply(std::span<const PortSetting> batch) {
   if (contents_) return;
+  for (const PortSetting& setting : batch) prefetch(setting.src);
   for (const PortSetting& setting : batch) {
     ports_[setting.src].wanted =
         setting.blocked && !settings_.can_block ? PortSetting{setting.src, kNoTor} : setting;
@@ -226,11 +237,11 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
   cleared_ = false;
   news.gathers = answers_once_moved_;
   news.clearing.clear();
-  clearing_.drain([&](TorId src) {
-    if (clearing(ports_[src])) news.clearing.push_back(src);
+  clearing_.keep_if([&](TorId src) {
+    const bool stays = clearing(ports_[src]);
+    if (stays) news.clearing.push_back(src);
+    return stays;
   });
-  std::ranges::sort(news.clearing);
-  for (const TorId src : news.clearing) clearing_.add(src);
   return watch_pace(now, news);
 }
 
@@ -261,7 +272,7 @@ Time OcsSession::poll_by(Time now) const {
 
 // A Set costs both ends far more than an entry does. So what no light waits for, a disconnection or the
 // opening of a mirror that is still turning, waits a little for the next move.
-Time OcsSession::set_due() const {
+Time OcsSession::set_wanted_at() const {
   if (to_send_.empty()) return kNever;
   const Duration slack = settings_.dark / kSlacksPerDarkTime;
   Time due = last_set_at_ + slack;
@@ -296,6 +307,7 @@ void OcsSession::choose_senders(Time now) {
   std::vector<TorId> later;
   std::set<TorId> mates;
   bool full = false;
+  for (const TorId src : to_send_.ids()) prefetch(src);
   to_send_.drain([&](TorId src) {
     if (settings_.two_way && (ports_[src].progress != Progress::kQueued || mates.contains(src))) return;
     if (full || (ports_[src].alone && !before_set_.empty())) return later.push_back(src);
@@ -317,6 +329,9 @@ ConfigChanges OcsSession::next_set(Time now) {
   ConfigChanges changes;
   while (changes.empty() && !to_send_.empty()) {
     choose_senders(now);
+    changes.disconnect.reserve(before_set_.size());
+    changes.block.reserve(before_set_.size());
+    changes.connect.reserve(before_set_.size());
     for (const auto& [src, before] : before_set_) clear_port(now, src, changes);
     for (const auto& [src, before] : before_set_) set_port(now, src, changes);
     std::erase_if(before_set_,
@@ -371,7 +386,7 @@ void OcsSession::clear_port(Time now, TorId src, ConfigChanges& changes) {
   if (port.config.path.empty()) {
     changes.disconnect.emplace_back(src, port.config.peer);
   } else {
-    changes.evict.push_back(port.config.path);
+    changes.evict.emplace_back(port.config.path.view());
   }
   port.leaving = port.config.peer.tor;
   note_disconnected(now, src);
@@ -412,7 +427,7 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
   if (std::exchange(port.config.blocked, blocked) != blocked && settings_.can_block)
     changes.block.emplace_back(src, blocked);
   if (connects) {
-    if (!fed_by_[dst].empty()) changes.evict.push_back(fed_by_[dst]);
+    if (!fed_by_[dst].empty()) changes.evict.emplace_back(fed_by_[dst].view());
     if (outputs_[dst].blocked) changes.open_outputs.push_back(dst);
     changes.connect.emplace_back(src, dst);
     port.config.peer = {dst};

@@ -4,11 +4,14 @@
 #include <deque>
 #include <utility>
 
+#include "agents/switch/ordered_ports.h"
+#include "agents/switch/port_timers.h"
 #include "agents/switch/switch_driver.h"
 #include "base/result.h"
 #include "base/work_list.h"
 #include "drivers/gnmi/ocs_terms.h"
 #include "drivers/gnmi/refusal_blame.h"
+#include "drivers/gnmi/set_beat.h"
 
 namespace heliostat {
 
@@ -26,6 +29,7 @@ struct SessionSettings {
   bool outputs_show_light = false;
   // A cross-connect joins two ports both ways. They cannot be blocked then.
   bool two_way = false;
+  Duration beat{};  // As in SetBeat.
 };
 
 // How long a device usually takes. After the first, one long wait teaches it little.
@@ -90,7 +94,9 @@ class OcsSession {
   [[nodiscard]] Time poll_by(Time now) const;
 
   // When there may be a Set to send. Ports that must wait for the device are left out of it.
-  [[nodiscard]] Time set_due() const;
+  [[nodiscard]] Time set_due() const { return beat_.put_off(set_wanted_at()); }
+  // Whether to call next_set() now. If not, set_due() may have become later.
+  bool may_send(Time now) { return now >= set_wanted_at() && beat_.lets_go(now, to_send_.size()); }
   ConfigChanges next_set(Time now);
   // Call these around every Set, an empty one too.
   void set_sent(Time now) { set_sent_at_ = last_set_at_ = now; }
@@ -117,7 +123,7 @@ class OcsSession {
   enum class Light : std::uint8_t { kOff, kAsked, kTuning, kOn };
 
   // A port that light enters.
-  struct Port {
+  struct alignas(32) Port {
     PortSetting wanted;
     PortConfig config;  // What the device has been told, or was found to hold.
     Time sent_at = kLongAgo;
@@ -163,6 +169,8 @@ class OcsSession {
   };
   using SentPorts = std::deque<std::pair<Time, TorId>>;
 
+  void prefetch(TorId src) const;
+  [[nodiscard]] Time set_wanted_at() const;
   [[nodiscard]] bool output_lit(TorId src) const;
   void observe_output(TorId dst);
   void observe(Time now, TorId src);
@@ -205,15 +213,15 @@ class OcsSession {
   Duration sampling_lag_{};  // What has been added to the patience for that.
   DeviceState state_;
   IdVector<TorId, Port> ports_;
-  IdVector<TorId, TorId> sender_to_;     // By the configuration.
-  IdVector<TorId, std::string> fed_by_;  // Likewise.
+  IdVector<TorId, TorId> sender_to_;  // By the configuration.
+  IdVector<TorId, RareText> fed_by_;  // Likewise.
   IdVector<TorId, Output> outputs_;
   std::optional<std::vector<PortSetting>> contents_;
   WorkList<TorId> to_send_;
   WorkList<TorId> held_;
   WorkList<TorId> to_observe_;
   WorkList<TorId> to_report_;
-  WorkList<TorId> clearing_;  // Has every port for which that holds.
+  OrderedPorts clearing_;  // Has every port for which that holds.
   PortsBefore before_set_;
   std::vector<FailedSet> failed_sets_;
   std::size_t most_in_set_;
@@ -221,6 +229,7 @@ class OcsSession {
   Time reading_due_ = kNever;
   std::vector<SwitchPort> refused_;
   RefusalBlame blame_;
+  SetBeat beat_{settings_.beat};
   SentPorts sent_;
   SentPorts sent_unblocked_;
   DevicePace set_pace_;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "drivers/gnmi/rare_text.h"
 #include "fabric/circuit.h"
 
 namespace heliostat {
@@ -26,7 +27,7 @@ struct PortNumbering {
 // The port that light leaves by. With neither field, there is none.
 struct Peer {
   TorId tor = kNoTor;
-  std::string uncabled;  // Its name, if no ToR receives from it.
+  RareText uncabled;  // Its name, if no ToR receives from it.
 
   [[nodiscard]] bool none() const { return tor == kNoTor && uncabled.empty(); }
   friend bool operator==(const Peer&, const Peer&) = default;
@@ -71,9 +72,9 @@ inline void update_state(DeviceState& state, const StateChanges& changes) {
 struct PortConfig {
   Peer peer;
   std::optional<bool> blocked;
-  std::string path;  // Of the cross-connect to `peer`, if whoever made it has named it otherwise than we do.
+  RareText path;  // Of the cross-connect to `peer`, if whoever made it has named it otherwise than we do.
   // The path of a cross-connect from a port that is not cabled, to the one that the ToR receives from.
-  std::string fed_by;
+  RareText fed_by;
   bool output_blocked = false;  // The port that the ToR receives from. Only someone else blocks that.
 
   friend bool operator==(const PortConfig&, const PortConfig&) = default;

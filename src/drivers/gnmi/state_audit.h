@@ -17,7 +17,7 @@ class StateAudit {
  public:
   // `patience` is the longest that a subscription may trail.
   StateAudit(std::size_t tors, Duration patience, PortNumbering numbering = {})
-      : patience_(patience), numbering_(numbering), ports_(tors) {}
+      : patience_(patience), numbering_(numbering), heard_of_(tors), differs_since_(tors, {kNever, kNever}) {}
 
   // For a subscription that speaks only so often.
   void set_sample_period(Duration period) { sample_period_ = period; }
@@ -31,17 +31,18 @@ class StateAudit {
   [[nodiscard]] bool confirmed() const { return !heard_ && !differed_; }
 
  private:
-  struct Watch {
-    std::uint64_t heard_in = 0;  // The round.
-    Time differs_since = kNever;
-  };
+  // When the subscription last spoke of a port. It is one byte, since every notification writes it.
+  enum class Heard : std::uint8_t { kBeforeLastReading, kSinceLastReading, kInThisRound };
+  template <class T>
+  using ByPort = IdVector<TorId, std::array<T, 2>>;
 
-  Watch& watch(SwitchPort port) { return ports_[port.tor].at(port.receives ? 1 : 0); }
+  static auto& at(auto& table, SwitchPort port) { return table[port.tor].at(port.receives ? 1 : 0); }
 
   Duration patience_;
   Duration sample_period_{};
   PortNumbering numbering_;
-  IdVector<TorId, std::array<Watch, 2>> ports_;
+  ByPort<Heard> heard_of_;
+  ByPort<Time> differs_since_;
   std::uint64_t round_ = 0;
   int quiet_rounds_ = 0;
   bool heard_ = false;  // In this round.

@@ -16,13 +16,17 @@ constexpr int kMostIdlePings = 3;  // As stock servers have it.
 
 using HeaderList = boost::container::small_vector<nghttp2_nv, 12>;
 
-// The library copies the text, and never writes to it.
-void add_header(HeaderList& list, std::string_view name, std::string_view value) {
+// The library never writes to the text. It need not copy a name, which is always a constant.
+void add_header(HeaderList& list, std::string_view name, std::string_view value, std::uint8_t flags = 0) {
   const auto bytes = [](std::string_view text) {
     return reinterpret_cast<std::uint8_t*>(const_cast<char*>(text.data()));  // NOLINT(*-const-cast)
   };
-  const std::uint8_t flags = name == "password" ? NGHTTP2_NV_FLAG_NO_INDEX : NGHTTP2_NV_FLAG_NONE;
+  flags |= NGHTTP2_NV_FLAG_NO_COPY_NAME | (name == "password" ? NGHTTP2_NV_FLAG_NO_INDEX : 0);
   list.push_back({bytes(name), bytes(value), name.size(), value.size(), flags});
+}
+
+void add_constant_header(HeaderList& list, std::string_view name, std::string_view value) {
+  add_header(list, name, value, NGHTTP2_NV_FLAG_NO_COPY_VALUE);
 }
 
 std::string_view as_text(const std::uint8_t* bytes, std::size_t size) {
@@ -146,12 +150,12 @@ std::size_t GrpcConnection::most_streams() const {
 GrpcConnection::StreamId GrpcConnection::call(std::span<const Header> headers, std::string_view message,
                                               bool stays_open) {
   HeaderList list;
-  add_header(list, ":method", "POST");
+  add_constant_header(list, ":method", "POST");
   for (const auto& [name, value] : headers) add_header(list, name, value);
-  add_header(list, "te", "trailers");
-  add_header(list, "content-type", "application/grpc");
-  add_header(list, "grpc-accept-encoding", kGrpcEncodings);
-  add_header(list, "user-agent", "heliostat");
+  add_constant_header(list, "te", "trailers");
+  add_constant_header(list, "content-type", "application/grpc");
+  add_constant_header(list, "grpc-accept-encoding", kGrpcEncodings);
+  add_constant_header(list, "user-agent", "heliostat");
   const StreamId id =
       nghttp2_submit_request(session_.get(), nullptr, list.data(), list.size(), &Callbacks::kSource, nullptr);
   HELIO_CHECK(id > 0);
@@ -199,8 +203,8 @@ void GrpcConnection::send_answer(StreamId id, Stream& stream) {
     nghttp2_session_resume_data(session_.get(), id);
   } else {
     HeaderList list;
-    add_header(list, ":status", "200");
-    add_header(list, "content-type", "application/grpc");
+    add_constant_header(list, ":status", "200");
+    add_constant_header(list, "content-type", "application/grpc");
     nghttp2_submit_response(session_.get(), id, list.data(), list.size(), &Callbacks::kSource);
   }
   write_soon();

@@ -21,7 +21,7 @@ class GrpcConnection {
   static constexpr std::size_t kMostRequestBytes = 4 << 20;  // As stock servers have it.
 
   using StreamId = std::int32_t;
-  using Header = std::pair<std::string_view, std::string_view>;
+  using Header = std::pair<std::string_view, std::string_view>;  // The name is a constant, in lower case.
 
   struct Event {
     enum class Kind : std::uint8_t {

@@ -47,8 +47,8 @@ void each_field(std::string_view message, const auto& take) {
 
 // A field that holds `size` bytes, which follow.
 void open_field(std::string& out, int field, std::size_t size) {
-  out.push_back(static_cast<char>((field << 3) | 2));
-  protozero::add_varint_to_buffer(&out, size);
+  std::array<char, 1 + protozero::max_varint_length> head{static_cast<char>((field << 3) | 2)};
+  out.append(head.data(), 1 + protozero::add_varint_to_buffer(&head[1], size));
 }
 void put_field(std::string& out, int field, std::string_view bytes) {
   open_field(out, field, bytes.size());
@@ -113,26 +113,51 @@ class PathWriter {
 };
 
 // Keys stay in the order in which they came.
-std::string read_path(std::string_view prefix, std::string_view bytes, GnmiScope& scope) {
-  std::string text;
-  text.reserve(kUsualPathLetters);
-  text = prefix;
-  each_field(bytes, [&](int field, std::string_view element) {
-    if (field == gnmi::Path::kOriginFieldNumber) scope.origin = element;
-    if (field == gnmi::Path::kTargetFieldNumber) scope.target = element;
-    if (field != gnmi::Path::kElemFieldNumber) return;
-    text += '/';
-    const std::size_t name_at = text.size();
-    each_field(element, [&](int part, std::string_view value) {
-      if (part == gnmi::PathElem::kNameFieldNumber) text.insert(name_at, value);
-      if (part != gnmi::PathElem::kKeyFieldNumber) return;
-      std::array<std::string_view, 2> key;
-      each_field(value, [&](int half, std::string_view word) { key.at(half == 1 ? 0 : 1) = word; });
-      text.append(1, '[').append(key[0]).append(1, '=').append(key[1]).append(1, ']');
-    });
+void append_element(std::string_view element, std::string& text) {
+  text += '/';
+  const std::size_t name_at = text.size();
+  each_field(element, [&](int part, std::string_view value) {
+    if (part == gnmi::PathElem::kNameFieldNumber) text.insert(name_at, value);
+    if (part != gnmi::PathElem::kKeyFieldNumber) return;
+    std::array<std::string_view, 2> key;
+    each_field(value, [&](int half, std::string_view word) { key.at(half == 1 ? 0 : 1) = word; });
+    text.append(1, '[').append(key[0]).append(1, '=').append(key[1]).append(1, ']');
   });
-  return text;
 }
+
+// The reverse of PathWriter: the elements that a path shares with the last one, up to its first key, are
+// decoded once. The bytes of each path must outlive this.
+class PathReader {
+ public:
+  PathReader(std::string_view prefix, GnmiScope& scope) : scope_(scope), prefix_(prefix), branch_(prefix) {}
+
+  std::string text_of(std::string_view bytes) {
+    if (!bytes.starts_with(branch_bytes_)) {
+      branch_bytes_ = {};
+      branch_ = prefix_;
+    }
+    std::string text;
+    text.reserve(kUsualPathLetters);
+    text = branch_;
+    bool in_branch = branch_bytes_.empty();
+    each_field(bytes.substr(branch_bytes_.size()), [&](int field, std::string_view element) {
+      if (field == gnmi::Path::kOriginFieldNumber) scope_.origin = element;
+      if (field == gnmi::Path::kTargetFieldNumber) scope_.target = element;
+      if (field == gnmi::Path::kElemFieldNumber) append_element(element, text);
+      in_branch = in_branch && field == gnmi::Path::kElemFieldNumber && !text.ends_with(']');
+      if (!in_branch) return;
+      branch_bytes_ = {bytes.begin(), element.end()};
+      branch_ = text;
+    });
+    return text;
+  }
+
+ private:
+  GnmiScope& scope_;
+  std::string_view prefix_;
+  std::string_view branch_bytes_;
+  std::string branch_;
+};
 
 void put_result(std::string& response, std::string_view path, gnmi::UpdateResult::Operation operation) {
   open_field(response, Response::kResponseFieldNumber, field_size(path.size()) + 2);
@@ -140,7 +165,7 @@ void put_result(std::string& response, std::string_view path, gnmi::UpdateResult
   pbf_writer(response).add_enum(gnmi::UpdateResult::kOpFieldNumber, operation);
 }
 
-void read_update(std::string_view prefix, std::string_view bytes, GnmiSet& set, std::string_view& path) {
+void read_update(PathReader& paths, std::string_view bytes, GnmiSet& set, std::string_view& path) {
   GnmiUpdate& update = set.updates.emplace_back();
   each_field(bytes, [&](int field, std::string_view part) {
     if (field == gnmi::Update::kPathFieldNumber) path = part;
@@ -153,7 +178,7 @@ void read_update(std::string_view prefix, std::string_view bytes, GnmiSet& set, 
         update.value = decode("", parsed<gnmi::Update>(bytes)).value;
     });
   });
-  update.path = read_path(prefix, path, set.scope);
+  update.path = paths.text_of(path);
 }
 
 GnmiResult<ReceivedSet> read_set(pbf_reader request) {
@@ -162,10 +187,12 @@ GnmiResult<ReceivedSet> read_set(pbf_reader request) {
   std::string response;
   response.reserve(request.length());
   bool unites = false;
+  std::size_t entries = 0;
   each_field(request, [&](int field, std::string_view bytes) {
+    ++entries;
     unites = unites || field == Request::kUnionReplaceFieldNumber;
     if (field == Request::kPrefixFieldNumber) {
-      prefix = read_path("", bytes, set.scope);
+      prefix = PathReader("", set.scope).text_of(bytes);
       put_field(response, Response::kPrefixFieldNumber, bytes);
     }
     if (field != Request::kExtensionFieldNumber) return;
@@ -176,6 +203,9 @@ GnmiResult<ReceivedSet> read_set(pbf_reader request) {
   });
   if (unites)
     return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, "union_replace is not supported"});
+  set.deletes.reserve(entries);
+  set.updates.reserve(entries);
+  PathReader paths(prefix, set.scope);
   for (const auto& [wanted, operation] : {std::pair<int, gnmi::UpdateResult::Operation>{
                                               Request::kDeleteFieldNumber, gnmi::UpdateResult::DELETE},
                                           {Request::kReplaceFieldNumber, gnmi::UpdateResult::REPLACE},
@@ -184,9 +214,9 @@ GnmiResult<ReceivedSet> read_set(pbf_reader request) {
       if (field != wanted) return;
       std::string_view path;
       if (operation == gnmi::UpdateResult::DELETE) {
-        set.deletes.push_back(read_path(prefix, path = bytes, set.scope));
+        set.deletes.push_back(paths.text_of(path = bytes));
       } else {
-        read_update(prefix, bytes, set, path);
+        read_update(paths, bytes, set, path);
       }
       put_result(response, path, operation);
     });

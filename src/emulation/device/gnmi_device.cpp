@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/work_list.h"
+#include "drivers/gnmi/ocs_terms.h"
 #include "emulation/device/ocs_config.h"
 #include "emulation/device/state_view.h"
 #include "emulation/device/wording.h"
@@ -168,20 +169,20 @@ class GnmiDevice final : public GnmiTarget {
 
   struct Published {
     TorId peer = kNoTor;
-    std::string_view status;
+    PortStatus status = PortStatus::kAbsent;
   };
 
   // Of one ToR. As in SONiC's model, each side has its own block, peer and status. So an input says that it
   // is connected even if its output is blocked.
-  struct Ports {
+  struct alignas(32) Ports {
     PortSetting ordered{kNoTor, kNoTor};  // What the hardware has been told.
     bool gave_up = false;
-    TorId lit = kNoTor;  // Light passes to this port,
-    Time locks_at = kNever;
-    TorId forwarded = kNoTor;  // and frames do from then on.
+    TorId lit = kNoTor;        // Light passes to this port,
+    TorId forwarded = kNoTor;  // and frames do from `locks_at` on.
     bool output_blocked = false;
     Published input;
     Published output;
+    Time locks_at = kNever;
   };
 
   GnmiResult<> admit(const GnmiSet& set) {
@@ -320,13 +321,14 @@ class GnmiDevice final : public GnmiTarget {
     }
     unpublished_since_ = kNever;
     std::vector<PortRow> rows;
+    rows.reserve((2 * to_publish_.size()) + outputs_to_publish_.size());
     to_publish_.drain([&](TorId tor) {
       update_input(tor, rows);
       outputs_to_publish_.add(tor);
       if (const TorId dst = optics_.dst_of(tor); dst != kNoTor) outputs_to_publish_.add(dst);
     });
     outputs_to_publish_.drain([&](TorId tor) { update_output(tor, rows); });
-    if (!habits_.samples) tell_subscribers(rows);
+    if (!habits_.samples && !rows.empty()) tell_subscribers(rows);
   }
 
   void tell_subscribers(std::span<const PortRow> rows) const {
@@ -334,38 +336,47 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   // What the input's mirror is doing.
-  [[nodiscard]] std::string_view mirror_status(TorId src) const {
-    if (optics_.tuned(src)) return model_.tuned;
+  [[nodiscard]] PortStatus mirror_status(TorId src) const {
+    if (optics_.tuned(src)) return PortStatus::kTuned;
     const Ports& ports = ports_[src];
     const bool rests = ports.ordered.dst == kNoTor || ports.ordered.blocked || ports.gave_up;
-    return rests ? kBlockedStatus : std::string_view(model_.tuning);
+    return rests ? PortStatus::kDark : PortStatus::kTuning;
+  }
+
+  [[nodiscard]] std::string_view word_for(PortStatus status) const {
+    if (status == PortStatus::kTuned) return model_.tuned;
+    if (status == PortStatus::kTuning) return model_.tuning;
+    return status == PortStatus::kFailed ? model_.failed : kBlockedStatus;
   }
 
   void update_input(TorId src, std::vector<PortRow>& rows) {
     const TorId peer = (habits_.peer_first ? config_.setting(src) : ports_[src].ordered).dst;
-    update_row({{src, false}, peer, mirror_status(src)}, ports_[src].input, rows);
+    update_row({src, false}, {peer, mirror_status(src)}, ports_[src].input, rows);
   }
 
   void update_output(TorId dst, std::vector<PortRow>& rows) {
     const TorId src = optics_.src_of(dst);
     const bool dark = src == kNoTor || ports_[dst].output_blocked;
-    update_row({{dst, true}, src, dark ? kBlockedStatus : mirror_status(src)}, ports_[dst].output, rows);
+    update_row({dst, true}, {src, dark ? PortStatus::kDark : mirror_status(src)}, ports_[dst].output, rows);
   }
 
-  void update_row(PortRow row, Published& published, std::vector<PortRow>& rows) const {
-    if (optics_.has_failed(row.port)) row.status = model_.failed;
-    row.new_peer = std::exchange(published.peer, row.peer) != row.peer;
-    row.new_status = std::exchange(published.status, row.status) != row.status;
-    if (row.new_peer || row.new_status)
-      rows.push_back(habits_.atomic ? PortRow{row.port, row.peer, row.status} : row);
+  void update_row(SwitchPort port, Published present, Published& published,
+                  std::vector<PortRow>& rows) const {
+    if (optics_.has_failed(port)) present.status = PortStatus::kFailed;
+    const bool new_peer = published.peer != present.peer;
+    const bool new_status = published.status != present.status;
+    published = present;
+    if (!new_peer && !new_status) return;
+    rows.push_back({port, present.peer, word_for(present.status), new_peer || habits_.atomic,
+                    new_status || habits_.atomic});
   }
 
   [[nodiscard]] std::vector<PortRow> all_rows() const {
     std::vector<PortRow> rows;
     rows.reserve(2 * ports_.size());
     for (const TorId tor : ports_.ids()) {
-      rows.push_back({{tor, false}, ports_[tor].input.peer, ports_[tor].input.status});
-      rows.push_back({{tor, true}, ports_[tor].output.peer, ports_[tor].output.status});
+      rows.push_back({{tor, false}, ports_[tor].input.peer, word_for(ports_[tor].input.status)});
+      rows.push_back({{tor, true}, ports_[tor].output.peer, word_for(ports_[tor].output.status)});
     }
     return rows;
   }

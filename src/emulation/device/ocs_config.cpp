@@ -60,7 +60,8 @@ GnmiResult<> OcsConfig::arbitrate(const GnmiSet& set) {
 GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
   HELIO_TRY(arbitrate(set));
   // SONiC looks for a path's module before it waits for its turn to write.
-  if (set.deletes.size() == 1 && !without_modules(set.deletes.front()).starts_with("/sonic-ocs"))
+  if (set.deletes.size() == 1 && !connection_path_.match(set.deletes.front()) &&
+      !without_modules(set.deletes.front()).starts_with("/sonic-ocs"))
     return no_such_path(set.deletes.front());
   return check_model_scope(set.scope);
 }
@@ -88,6 +89,7 @@ OcsConfig::Outcome OcsConfig::apply(const GnmiSet& set) {
   }
   for (const auto& [dst, blocked] : output_blocks_) output_blocked_[dst] = blocked;
   std::vector<PortSetting> changed;
+  changed.reserve(2 * before_.size());
   for (const PortSetting& old : before_) {
     const TorId src = old.src;
     if (old.dst != kNoTor && old.dst != matching_.dst_of(src)) changed.push_back({src, kNoTor});
@@ -101,9 +103,8 @@ OcsConfig::Outcome OcsConfig::apply(const GnmiSet& set) {
 }
 
 GnmiResult<> OcsConfig::remove(const std::string& path) {
-  const std::string plain = without_modules(path);
-  const std::optional<std::string_view> id = connection_path_.match(plain);
-  if (!id && !is_under(kConnections, plain)) return no_such_path(path);
+  const std::optional<std::string> id = connection_path_.match(path);
+  if (!id && !is_under(kConnections, without_modules(path))) return no_such_path(path);
   if (!id) {
     for (const TorId src : matching_.tors()) {
       remember(src);
@@ -120,9 +121,8 @@ GnmiResult<> OcsConfig::remove(const std::string& path) {
 }
 
 GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
-  const std::string plain = without_modules(change.path);
-  if (const auto id = connection_path_.match(plain)) return connect(*id, change);
-  const std::optional<SwitchPort> port = port_in(block_path_, plain);
+  if (const auto id = connection_path_.match(change.path)) return connect(*id, change);
+  const std::optional<SwitchPort> port = port_in(block_path_, change.path);
   if (!port) return no_such_path(change.path);
   const simdjson::dom::element value = HELIO_TRY(unwrap(change, "config_status"));
   std::string_view word;
@@ -138,13 +138,15 @@ GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
 }
 
 std::optional<SwitchPort> OcsConfig::port_in(const PathPattern& pattern, std::string_view path) const {
-  const std::optional<std::string_view> name = pattern.match(path);
+  const std::optional<std::string> name = pattern.match(path);
   return name ? names_.parse(*name) : std::nullopt;
 }
 
-GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, std::string_view name) {
+GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, std::string_view name) const {
+  thread_local simdjson::dom::parser
+      parser;  // One for all of a thread's devices, so that it stays in the cache.
   simdjson::dom::element value;
-  if (parser_.parse(change.value).get(value) != simdjson::SUCCESS)
+  if (parser.parse(change.value).get(value) != simdjson::SUCCESS)
     return invalid(fmt::format("the value of {} is not JSON", change.path));
   simdjson::dom::element inner;
   if (member_of(value, name).get(inner) != simdjson::SUCCESS) {
@@ -189,7 +191,7 @@ GnmiResult<> OcsConfig::connect(std::string_view id, const GnmiUpdate& change) {
   const simdjson::dom::element leaves = HELIO_TRY(unwrap(change, "OCS_CROSS_CONNECT_LIST"));
   const auto says = [&](std::string_view leaf, SwitchPort port) {
     std::string_view text;
-    return member_of(leaves, leaf).get(text) == simdjson::SUCCESS && text == names_.name(port);
+    return member_of(leaves, leaf).get(text) == simdjson::SUCCESS && names_.parse(text) == port;
   };
   if (!says("a_side", {named.src, false}) || !says("b_side", {named.dst, true}))
     return invalid(fmt::format("{} needs an a_side and a b_side that match its name", id));

@@ -41,8 +41,9 @@ class OcsConfig {
   [[nodiscard]] std::optional<SwitchPort> port_in(const PathPattern& pattern, std::string_view path) const;
   GnmiResult<> connect(std::string_view id, const GnmiUpdate& change);
   [[nodiscard]] GnmiResult<PortSetting> parse_id(std::string_view id) const;
-  // The value without its wrapping.
-  [[nodiscard]] GnmiResult<simdjson::dom::element> unwrap(const GnmiUpdate& change, std::string_view name);
+  // The value without its wrapping. It lasts until the thread unwraps another.
+  [[nodiscard]] GnmiResult<simdjson::dom::element> unwrap(const GnmiUpdate& change,
+                                                          std::string_view name) const;
   void remember(TorId src);
 
   OcsModel model_;
@@ -51,7 +52,6 @@ class OcsConfig {
   std::vector<SwitchPort> refused_;
   PathPattern connection_path_{model_.connection_path};
   PathPattern block_path_{model_.block_path};
-  simdjson::dom::parser parser_;
   Matching matching_;
   IdVector<TorId, bool> blocked_;
   IdVector<TorId, bool> output_blocked_;

@@ -25,9 +25,10 @@ PortNames PortNames::for_fabric(const Fabric& fabric) {
 
 std::optional<SwitchPort> PortNames::parse(std::string_view text) const {
   std::size_t found = SIZE_MAX;
-  std::from_chars(text.begin(), text.end(), found);
-  const SwitchPort port{TorId(found - first), text.ends_with('B')};
-  return found >= first && found <= last() && name(port) == text ? std::optional(port) : std::nullopt;
+  const std::string_view side(std::from_chars(text.begin(), text.end(), found).ptr, text.end());
+  const bool padded = text.starts_with('0') && text.size() > 2;
+  if (found < first || found > last() || padded || (side != "A" && side != "B")) return std::nullopt;
+  return SwitchPort{TorId(found - first), side == "B"};
 }
 
 }  // namespace heliostat

@@ -1,5 +1,6 @@
 #include "emulation/device/state_view.h"
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -16,18 +17,42 @@ std::string peer_name(const PortNames& names, const PortRow& row) {
   return row.peer == kNoTor ? "" : names.name({row.peer, !row.port.receives});
 }
 
-void append_row(const PortNames& names, const PortRow& row, std::string& text) {
-  text.append(R"({"oper_status":")").append(row.status);
-  text.append(R"(","target_simplex_port_id":")").append(peer_name(names, row)).append("\"}");
+// A row's name and peer, with the JSON around them, take fewer.
+constexpr std::size_t kMostLettersOfRow = 96;
+
+char* write_name(const PortNames& names, SwitchPort port, char* out) {
+  return fmt::format_to(out, FMT_COMPILE("{}{}"), names.number(port.tor), port.receives ? 'B' : 'A');
+}
+
+char* write_text(std::string_view text, char* out) { return std::ranges::copy(text, out).out; }
+
+char* write_row(const PortNames& names, const PortRow& row, char* out) {
+  out = write_text(R"({"oper_status":")", out);
+  out = write_text(row.status, out);
+  out = write_text(R"(","target_simplex_port_id":")", out);
+  if (row.peer != kNoTor) out = write_name(names, {row.peer, !row.port.receives}, out);
+  return write_text("\"}", out);
+}
+
+std::string row_of(const PortNames& names, const PortRow& row) {
+  std::string text(kMostLettersOfRow + row.status.size(), ' ');
+  text.resize(write_row(names, row, text.data()) - text.data());
+  return text;
 }
 
 std::string table_of(const PortNames& names, std::span<const PortRow> rows) {
+  std::size_t most = 0;
+  for (const PortRow& row : rows) most += kMostLettersOfRow + row.status.size();
   std::string text;
-  for (const PortRow& row : rows) {
-    text.append(text.empty() ? "{\"" : ",\"").append(names.name(row.port)).append("\":");
-    append_row(names, row, text);
-  }
-  return text + '}';
+  text.resize_and_overwrite(most, [&](char* begin, std::size_t /*room*/) {
+    char* out = begin;
+    for (const PortRow& row : rows) {
+      out = write_name(names, row.port, write_text(out == begin ? "{\"" : ",\"", out));
+      out = write_row(names, row, write_text("\":", out));
+    }
+    return write_text("}", out) - begin;
+  });
+  return text;
 }
 
 }  // namespace
@@ -68,8 +93,10 @@ GnmiResult<StateView> StateView::of(const GnmiScope& scope, const std::vector<st
 std::vector<GnmiUpdate> StateView::describe(std::span<const PortRow> rows) const {
   std::vector<GnmiUpdate> updates;
   if (rows.empty()) return updates;
-  if (std::ranges::count(paths_, kStateTable) > 0)
-    return {{std::string(kStateTable), table_of(names_, rows)}};
+  if (std::ranges::count(paths_, kStateTable) > 0) {
+    updates.push_back({std::string(kStateTable), table_of(names_, rows)});
+    return updates;
+  }
   const OcsModel model;
   for (const PortRow& row : rows) {
     const auto add_leaf = [&](std::string_view pattern, std::string_view text) {
@@ -84,7 +111,7 @@ std::vector<GnmiUpdate> StateView::describe(std::span<const PortRow> rows) const
     if (row.new_status)
       add_leaf(database_ ? model.status_path.c_str() : OcsModel::kYangStatusPath, row.status);
     const std::string whole = fmt::format("{}/{}", kStateTable, names_.name(row.port));
-    if (std::ranges::count(paths_, whole) > 0) append_row(names_, row, updates.emplace_back(whole).value);
+    if (std::ranges::count(paths_, whole) > 0) updates.push_back({whole, row_of(names_, row)});
   }
   return updates;
 }
