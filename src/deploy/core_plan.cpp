@@ -66,7 +66,8 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     share.helpers = range(bulk - kLogCores, kLogCores);
     share.planner = range(bulk + replicas);
   } else if (node.role == Role::kTor) {
-    share.loop = range(first_agent + (node.index % agents));
+    // An agent that drives many devices needs all of its core, so the hosts' agents stay in the pool.
+    if (!devices || cluster.site->cabling.plain()) share.loop = range(first_agent + (node.index % agents));
   } else if (is_switch_agent(fabric, node)) {
     const std::size_t taken = 3 * hosts <= 2 * agents ? hosts : 0;
     const std::size_t rank = node.index - fabric.first_spine(SpineKind::kDemandAware);
@@ -79,6 +80,12 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     if (devices) {
       // Speaking gNMI triples a spine's work, so each gets a core.
       share.loop = share.bulk = range(first_agent + ((hosts + rank) % agents));
+      // A spine's only device shares that core. Several would crowd it, so they take any but the replicas'.
+      share.devices = share.loop;
+      if (!cluster.site->cabling.plain()) {
+        share.devices = range(0, bulk - kLogCores);
+        std::ranges::copy(range(first_agent, agents), std::back_inserter(share.devices));
+      }
     }
   }
   return share;

@@ -18,7 +18,8 @@ struct CoreShare {
   // A replica's disk threads. On the replicas' own cores, a write would wait for a loop's turn to end.
   std::vector<int> helpers;
   std::vector<int> planner;
-  std::vector<int> bulk;  // For threads that no retarget waits for, and a switch driver's.
+  std::vector<int> bulk;     // For threads that no retarget waits for, and a switch driver's.
+  std::vector<int> devices;  // For the process that emulates a spine's gNMI devices.
 };
 
 // The node's share of `cores`. Empty unless this machine has all the nodes and they need most of it: a small

@@ -29,8 +29,7 @@ Result<LocalDevices> LocalDevices::start(const Cluster& cluster, int log) {
                                fmt::format("version = 1\ndevice = [\n{}]\n", entries), kPublicFile));
   const std::vector<int> all_cores = allowed_cores();
   for (const auto& [spine, command] : commands) {
-    // A spine's only device inherits its agent's core. Several would crowd it.
-    if (site.cabling.plain()) keep_to_cores(cores_for(cluster, node_of(spine), all_cores).loop);
+    keep_to_cores(cores_for(cluster, node_of(spine), all_cores).devices);  // The child inherits them.
     Result<ChildProcess> process = ChildProcess::start(command, log);
     keep_to_cores(all_cores);
     made.racks_[spine] = HELIO_TRY(std::move(process));

@@ -212,5 +212,21 @@ TEST_F(OcsCodecTest, ADeletionOfTheTableThatNamesOneRowTakesOnlyThatPort) {
   EXPECT_TRUE(read({.deletes = {"/OCS_PORT_TABLE"}, .updates = {{"/OCS_PORT_TABLE", "{}"}}}).all_gone);
 }
 
+TEST(SharedCodecs, OnlyDevicesWithTheSameWordsAndPortsShareOne) {
+  const DeviceSettings first{.address = "a:1", .cabling = straight_cabling(4)};
+  DeviceSettings alike = first;
+  alike.address = "b:1";
+  DeviceSettings recabled = first;
+  recabled.cabling[TorId(0)].a = "9A";
+  DeviceSettings reworded = first;
+  reworded.model.tuned = "tuned";
+  SharedCodecs codecs;
+  const auto codec = codecs.for_device(first);
+  EXPECT_EQ(codecs.for_device(alike), codec);
+  EXPECT_NE(codecs.for_device(reworded), codec);
+  EXPECT_THAT(codecs.for_device(recabled)->write({.connect = {{TorId(0), TorId(1)}}}).updates.at(0).path,
+              testing::HasSubstr("9A-2B"));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -542,5 +542,33 @@ TEST_F(Session, AnOutputThatIsRefusedWithASecondInputIsBlamedInPlaceOfBoth) {
   EXPECT_EQ(set(1, false, TorId(3)), "");
 }
 
+TEST(SetBeat, HoldsOnlyTheSmallSetsOfABusyDevice) {
+  const Time beat{1000s};
+  SetBeat sets(2ms);
+  EXPECT_TRUE(sets.lets_go(beat + 100us, 1));
+  EXPECT_FALSE(sets.lets_go(beat + 300us, 1));
+  EXPECT_EQ(sets.put_off(kLongAgo), beat + 2ms);
+  EXPECT_FALSE(sets.lets_go(beat + 1900us, 2));
+  EXPECT_TRUE(sets.lets_go(beat + 2500us, 2)) << "a late caller does not lose its beat";
+  EXPECT_TRUE(sets.lets_go(beat + 2600us, SetBeat::kPortsWorthASet));
+  EXPECT_EQ(sets.put_off(kLongAgo), kLongAgo);
+  EXPECT_TRUE(sets.lets_go(beat + 7ms, 1)) << "the device has been idle";
+}
+
+TEST_F(Session, AMoveThatWaitsForTheBeatAsksForAPollThen) {
+  settings_.beat = 2ms;
+  start();
+  session_->apply(std::array{PortSetting{kSrc, TorId(1)}});
+  ASSERT_TRUE(session_->may_send(now_));
+  EXPECT_THAT(sent(), HasSubstr("+0>1"));
+  session_->apply(std::array{PortSetting{TorId(2), TorId(3)}});
+  EXPECT_FALSE(session_->may_send(now_));
+  DeviceNews news;
+  const Time beat = session_->poll(now_, news);
+  EXPECT_EQ(beat, next_multiple(now_, 2ms));
+  ASSERT_TRUE(session_->may_send(beat));
+  EXPECT_THAT(sent(), HasSubstr("+2>3"));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -56,6 +56,7 @@ TEST_F(CorePlanWithDevices, GivesEachSpineACoreForAllItsThreads) {
   for (const SpineId spine : cluster.site->fabric.spines(SpineKind::kDemandAware)) {
     const CoreShare share = cores_for(cluster, node_of(spine), cores);
     EXPECT_EQ(share.bulk, share.loop);
+    EXPECT_EQ(share.devices, share.loop);
     EXPECT_TRUE(taken.insert(share.loop.at(0)).second);
   }
 }

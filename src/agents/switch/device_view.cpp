@@ -134,8 +134,7 @@ void DeviceView::poll(Time now) {
       });
   news_.ports.clear();
   find_cleared();
-  locking_.take_due(
-      now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
+  locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
   poll_due_ = std::min({next, watch_for_life(now), flaps_.next_review(),
                         locking_.next([](Time /*at*/, TorId /*src*/) { return true; })});
 }

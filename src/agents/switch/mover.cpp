@@ -168,8 +168,7 @@ void Mover::advance(Time now, Authority authority) {
   rests_.expire(now);
   if (now >= moves_from_) awaiting_leases_.drain([&](TorId src) { to_step_.add(src); });
   const auto step_all = [&] {
-    drain_ahead(
-        to_step_, [&](TorId src) { prefetch_for_step(src); }, [&](TorId src) { step(now, src); });
+    drain_ahead(to_step_, [&](TorId src) { prefetch_for_step(src); }, [&](TorId src) { step(now, src); });
   };
   do {  // An emulated device may answer at once.
     device_.poll(now);
