@@ -59,7 +59,7 @@ An hour at 4,096 ToRs on the default fabric takes 57 core-seconds on four thread
 So the real planner, on one thread, bounds what cores gain. At 256 ToRs on the default fabric, `RotorLoads` in the planner is half of 75 µs a row.
 
 At twice that load it is 80%, and the default fabric costs 25 core-milliseconds for each second of trace. At six times, relays are overloaded, the link model dominates again, and it costs 190.
-`paths/next-buying-rotor-loads.patch` takes a third off the first.
+`RotorLoads` has since come to list each sender's slots once, and not in every round. That took two minutes of records at twice the load from 3.8 to 2.6 core-seconds, with the same summary. A larger gain needs `Room` to build it less often.
 
 Static spines with no rotors are still solved whole at each change. So was a packet network of up to 128 ToRs, until it too got `NoRotors`: ten minutes of records at 128 ToRs took 0.41 core-seconds in place of 6.3.
 

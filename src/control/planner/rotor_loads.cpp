@@ -22,16 +22,21 @@ RotorLoads::RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticL
       assumed_(assumed),
       spread_(spread * paths.turns() / static_cast<std::int64_t>(paths.tors() - 1)),
       light_(paths.tors()),
+      followed_(paths.tors(), nullptr),
       used_(paths.tors(), false) {
   choose(std::move(offers));
   const std::int64_t rounds = std::clamp<std::int64_t>(
       kMostRotorRounds * static_cast<std::int64_t>(kTorsJudgedInFull) / std::ssize(light_), 1,
       kMostRotorRounds);
+  std::vector<Cycle> cycles;
   for (std::int64_t round = 0; round < rounds; ++round) {
-    for (auto from = queues_.begin(); from != queues_.end();) {
+    std::size_t sender = 0;
+    for (auto from = queues_.begin(); from != queues_.end(); ++sender) {
       const auto to = std::find_if(from, queues_.end(),
                                    [&](const Queue& each) { return each.pair.src != from->pair.src; });
-      follow({std::exchange(from, to), to});
+      if (round == 0) cycles.push_back(cycle_of(from->pair.src));
+      follow({std::exchange(from, to), to}, cycles[sender]);
+      if (rounds == 1) cycles.back() = {};  // A large fabric's would take much memory together.
     }
     if (!end_round(round)) break;
   }
@@ -61,6 +66,7 @@ void RotorLoads::choose(std::vector<StaticLoads::Offer> offers) {
     queues_.push_back({.pair = pair, .rate = rate * (100 + kRateMarginPercent) / 100, .receiver = &receiver});
     ++receiver.senders;
     if (!is_new) continue;
+    followed_[pair.dst] = &receiver;
     receiver.onward = IdVector<TorId, std::int64_t>(paths_.tors());
     receiver.transit = receiver.arriving = IdVector<TorId, Rate>(paths_.tors());
     for (const TorId relay : light_.ids())
@@ -72,8 +78,8 @@ void RotorLoads::choose(std::vector<StaticLoads::Offer> offers) {
 
 Rate RotorLoads::room_in_slot(TorId src, TorId peer) const {
   Rate taken;
-  if (const auto found = receivers_.find(peer); found != receivers_.end()) {
-    taken = (load(found->second, src) + spread_) / std::max<std::int64_t>(found->second.onward[src], 1);
+  if (const Receiver* receiver = followed_[peer]) {
+    taken = (load(*receiver, src) + spread_) / std::max<std::int64_t>(receiver->onward[src], 1);
   } else {
     taken = light_[peer] / std::ssize(light_);
     if (spread_ > Rate()) taken += spread_ / std::max<std::int64_t>(paths_.slots(src, peer), 1);
@@ -81,24 +87,35 @@ Rate RotorLoads::room_in_slot(TorId src, TorId peer) const {
   return std::max(paths_.rotor_link() - taken, Rate());
 }
 
-// The queues of spread traffic for which the sender has no slot, or only full ones, and that the relay leads
-// on.
-std::int64_t RotorLoads::rivals(TorId src, TorId relay) {
-  if (spread_ == Rate() || paths_.tors() > kTorsJudgedInFull) return 0;
-  const auto [found, is_new] = unlinked_rivals_.try_emplace(src, paths_.tors());
-  for (const TorId dst : id_range<TorId>(0, is_new ? paths_.tors() : 0)) {
+// By relay, the queues of spread traffic for which the sender has no slot, and that the relay leads on.
+IdVector<TorId, std::int64_t> RotorLoads::unlinked_rivals(TorId src) {
+  IdVector<TorId, std::int64_t> rivals(paths_.tors());
+  for (const TorId dst : light_.ids()) {
     if (dst == src || paths_.slots(src, dst) > 0) continue;
-    for (const TorId each : light_.ids()) found->second[each] += paths_.onward_slots(each, dst) > 0 ? 1 : 0;
+    for (const TorId each : light_.ids()) rivals[each] += paths_.onward_slots(each, dst) > 0 ? 1 : 0;
     slots_followed_ += std::ssize(light_);
   }
-  return found->second[relay] + std::ranges::count_if(filled_, [&](const Receiver* receiver) {
-           return receiver->onward[relay] > 0;
-         });
+  return rivals;
+}
+
+RotorLoads::Cycle RotorLoads::cycle_of(TorId src) {
+  Cycle cycle;
+  cycle.slots.reserve(paths_.tors());
+  std::vector<TorId> peers;
+  for (std::int64_t turn = 0; turn < paths_.turns(); ++turn) {
+    paths_.rotor_peers(src, static_cast<std::size_t>(turn), peers);
+    for (const TorId peer : peers) cycle.slots.push_back({.peer = peer, .free = room_in_slot(src, peer)});
+    cycle.turn_ends.push_back(cycle.slots.size());
+  }
+  if (cycle.slots.empty() || !counts_rivals()) return cycle;
+  const IdVector<TorId, std::int64_t> rivals = unlinked_rivals(src);
+  for (Slot& slot : cycle.slots) slot.rivals = rivals[slot.peer];
+  return cycle;
 }
 
 // Where it matters when each relay comes, this plays two cycles from empty queues, and counts the second.
 // Elsewhere it shares a whole cycle's slots at once.
-void RotorLoads::follow(std::span<Queue> of_sender) {
+void RotorLoads::follow(std::span<Queue> of_sender, const Cycle& cycle) {
   const TorId src = of_sender.front().pair.src;
   const std::int64_t turns = paths_.turns();
   for (Queue& queue : of_sender) {
@@ -108,15 +125,22 @@ void RotorLoads::follow(std::span<Queue> of_sender) {
   }
   filled_.clear();
   for (const auto& [dst, receiver] : receivers_) {
-    if (receiver.onward[src] > 0 && room_in_slot(src, dst) == Rate()) filled_.push_back(&receiver);
+    if (counts_rivals() && receiver.onward[src] > 0 && room_in_slot(src, dst) == Rate())
+      filled_.push_back(&receiver);
   }
   const bool by_turn = paths_.has_few_relays();
-  std::vector<TorId> peers;
   for (std::int64_t turn = by_turn ? 0 : turns; turn < 2 * turns; ++turn) {
-    paths_.rotor_peers(src, static_cast<std::size_t>(turn % turns), peers);
-    for (const TorId peer : peers) {
-      Slot& slot = turn_.emplace_back(
-          Slot{.peer = peer, .free = room_in_slot(src, peer), .rivals = rivals(src, peer)});
+    const auto place = static_cast<std::size_t>(turn < turns ? turn : turn - turns);
+    const std::size_t first = place == 0 ? 0 : cycle.turn_ends[place - 1];
+    const std::span slots = std::span(cycle.slots).subspan(first, cycle.turn_ends[place] - first);
+    const std::size_t added = turn_.size();
+    turn_.insert(turn_.end(), slots.begin(), slots.end());
+    for (Slot& slot : std::span(turn_).subspan(added)) {
+      const TorId peer = slot.peer;
+      // Spread traffic whose own slots are full competes for relays too.
+      for (const Receiver* receiver : filled_) slot.rivals += receiver->onward[peer] > 0 ? 1 : 0;
+      if (followed_[peer] == nullptr) continue;
+      slot.free = room_in_slot(src, peer);
       for (Queue& queue : of_sender) {
         if (queue.pair.dst != peer) continue;
         slot.free -= queue.direct;
@@ -124,7 +148,7 @@ void RotorLoads::follow(std::span<Queue> of_sender) {
       }
     }
     for (Queue& queue : of_sender) queue.backlog += queue.rate;
-    slots_followed_ += std::ssize(peers) * std::ssize(of_sender);
+    slots_followed_ += std::ssize(slots) * std::ssize(of_sender);
     if (!by_turn && turn + 1 < 2 * turns) continue;
     share(of_sender, turn >= turns);
     turn_.clear();
@@ -144,7 +168,8 @@ void RotorLoads::share(std::span<Queue> of_sender, bool counts) {
       const std::int64_t users =
           std::ranges::count_if(of_sender, [&](const Queue& each) { return uses(each, slot); });
       again = again || slot.rivals > 0;
-      slot.share = slot.free / std::max<std::int64_t>(users + std::exchange(slot.rivals, 0), 1);
+      const std::int64_t sharers = users + std::exchange(slot.rivals, 0);
+      slot.share = sharers > 1 ? slot.free / sharers : slot.free;
     }
     for (Queue& queue : of_sender) {
       Rate offered;

@@ -70,11 +70,20 @@ class RotorLoads {
     Rate share;  // For each queue that can use it.
   };
 
+  // One sender's slots, as they stand in every round.
+  struct Cycle {
+    // A slot to a receiver that is followed has its room anew in each round.
+    std::vector<Slot> slots;
+    std::vector<std::size_t> turn_ends;
+  };
+
   void choose(std::vector<StaticLoads::Offer> offers);
-  void follow(std::span<Queue> of_sender);
+  Cycle cycle_of(TorId src);
+  void follow(std::span<Queue> of_sender, const Cycle& cycle);
   void share(std::span<Queue> of_sender, bool counts);
   bool end_round(std::int64_t round);
-  std::int64_t rivals(TorId src, TorId relay);
+  [[nodiscard]] bool counts_rivals() const { return spread_ > Rate() && paths_.tors() <= kTorsJudgedInFull; }
+  IdVector<TorId, std::int64_t> unlinked_rivals(TorId src);
   [[nodiscard]] Rate room_in_slot(TorId src, TorId peer) const;
   [[nodiscard]] Rate load(const Receiver& receiver, TorId relay) const;
   [[nodiscard]] bool overfull(const Receiver& receiver, TorId relay) const;
@@ -85,11 +94,11 @@ class RotorLoads {
   Rate spread_;                  // Of one sender for one receiver.
   IdVector<TorId, Rate> light_;  // By receiver, of the pairs that are not followed.
   std::map<TorId, Receiver> receivers_;
-  std::vector<Queue> queues_;            // Grouped by sender.
-  std::vector<Slot> turn_;               // The one that is being shared.
-  std::vector<const Receiver*> filled_;  // Those whose links from that sender have no room.
-  std::map<TorId, IdVector<TorId, std::int64_t>> unlinked_rivals_;  // By sender, and then relay.
-  IdVector<TorId, bool> used_;                                      // By the pair, as a relay.
+  IdVector<TorId, const Receiver*> followed_;  // Null for the other ToRs.
+  std::vector<Queue> queues_;                  // Grouped by sender.
+  std::vector<Slot> turn_;                     // The one that is being shared.
+  std::vector<const Receiver*> filled_;        // Those whose links from that sender have no room.
+  IdVector<TorId, bool> used_;                 // By the pair, as a relay.
   std::int64_t slots_followed_ = 0;
 };
 
