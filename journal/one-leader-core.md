@@ -41,3 +41,11 @@ and the cases agreed too once the fast engine started from the cluster's circuit
 ## What it did not mend
 
 Bug 3280 stands. It is in the fast engine's model of the hosts, which has no frames to show when a part was last used, and not in the leader.
+
+## Every kind of request
+
+The property has since been given schedules, pins, rollbacks, reservations, pauses, undrains, unpins and releases, in 336 cases. The fast engine takes such requests from the test, as no file can name them all.
+Pins gained a dry run for it, which operators can use too. The other six kinds have none, so there only the engines are compared.
+
+It found no difference. Schedules, pins, rollbacks and reservations were also run once on 48 seeds in place of 8, which is 1,152 cases. Of those, 93 stayed blocked without force, 108 were invalid and 102 refused.
+No rollback was ever blocked, so the property says nothing of forcing one.

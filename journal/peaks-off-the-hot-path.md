@@ -52,3 +52,6 @@ None of these was built.
 | The planner owns the record, and hands it back when it ends | A planner's thread ends in the background, and a staged schedule starts the next at once |
 | Queue all falls, and file them only when a change asks | The first drain would hold up planning for five seconds' worth, which is millions of falls |
 | Note whole rows after the stage, with no comparison | What a sender had without circuits would be read at another moment, and so change verdicts |
+
+The table of claims did not change this. A planner could hand the loop each finished second of its record, as an immutable value. But the second in progress would be lost whenever a planner ends, and the next planner
+could then take a needed circuit for idle. That was not built either, and the leader still keeps two records.

@@ -42,7 +42,7 @@ It also compared the shared blocks with a table derived in full. 5,000 fault see
 | 8 | A circuit of the policy's, which only the old planner would have removed | It now stays |
 | 2 | A circuit of the policy's, which only the log asks to remove | It now goes, once it has room |
 
-So the two old copies of that rule disagreed whenever planning had moved a port between them. A new leader always followed the log's, and now every leader does. The first 160 seeds had shown no difference at all.
+So the two old copies of that rule disagreed whenever planning had moved a port between them. A new leader always followed the log's, and now every leader does. The test `ReplacedStep` holds that rule. The first 160 seeds had shown no difference at all.
 
 ## What it gained
 

@@ -17,7 +17,7 @@ class SchedulePin final : public OperatorCommand {
                             {"SRC", &src_, "Sending ToR", true},
                             {"DST", &dst_, "Receiving ToR", true}},
                 .examples = {"heliostat " + words + " 48 3 17"}};
-    return kPin ? forceable(std::move(usage)) : changing(std::move(usage));
+    return kPin ? with_dry_run(std::move(usage)) : changing(std::move(usage));
   }
 
   Result<> run() override {

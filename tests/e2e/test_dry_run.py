@@ -21,6 +21,8 @@ def test_a_dry_run_says_what_would_go_dark_and_changes_nothing(rig, heliostat, t
 
     for ask in [lambda: rig.json("schedule", "apply", "plan", "--dry-run"),
                 lambda: rig.post("/v1/schedule?dry_run=true", plan).body,
+                lambda: rig.json("schedule", "pin", 6, 0, 3, "--dry-run"),
+                lambda: rig.post("/v1/pin?spine=6&src=0&dst=3&dry_run=true").body,
                 lambda: rig.json("drain", "--spine", 6, "--dry-run"),
                 lambda: rig.post("/v1/drain?spine=6&dry_run=true&force=true").body]:
         answer = foreseen(ask)

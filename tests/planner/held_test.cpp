@@ -81,6 +81,21 @@ TEST(OvertakenStep, ItsCircuitStaysUntilTheLaterStepIsMadeOrIsReplacedInItsTurn)
   EXPECT_THAT(rig.wiring().circuits(), testing::ElementsAre(rig.circuit({0, 2, 3})));
 }
 
+// The rig's wiring stands for the log, which has yet to hear of a move that the planner has made.
+TEST(ReplacedStep, RemovesTheCircuitThatHeldItsReceiverInTheLogAndNotInTheDraft) {
+  Rig rig(fabric_of(8, 1), {{0, 3, 1}});
+  const auto change = [&](int src, TorId dst) { return Change{rig.spine(0), TorId(src), dst}; };
+  rig.pause();
+  rig.planner().observe(seen::ForeignStage{rig.now(), {change(3, TorId(4)), change(5, TorId(1))}});
+  rig.target({{0, 0, 1}});
+  rig.target({{0, 0, 2}});
+  rig.run(100ms);
+  std::vector<Change> staged;
+  for (const Rig::TimedStage& each : rig.stages())
+    std::ranges::copy(each.stage.changes, std::back_inserter(staged));
+  EXPECT_THAT(staged, testing::UnorderedElementsAre(change(3, kNoTor), change(0, TorId(2))));
+}
+
 TEST_F(NeededRing, APinIsNotWithdrawnWithTheTargets) {
   rig_.pin({{0, 0, 2}});
   rig_.target({{0, 0, 2}});

@@ -41,6 +41,26 @@ TEST_F(DryRuns, ItChangesNothingAndFailsAsTheRequestWould) {
   }
 }
 
+TEST_F(DryRuns, APinNamesWhatBlocksItAndWhatForceWouldCost) {
+  load_two_circuits(gbps(600));
+  ASSERT_EQ(
+      end(start(OperatorCall(replicas_, {RequestId(900), SetPins{.pin = {circuit(5, 0, 3)}}}, 2s))).outcome,
+      Outcome::kCommitted);
+  OperatorRequest request{.body = SetPins{.pin = {circuit(4, 0, 2)}}};
+  const DryRun waiting = foresee(request).value();
+  EXPECT_EQ(waiting.end, DryRun::End::kBlocked);
+  EXPECT_THAT(waiting.dark, IsEmpty());
+  ASSERT_EQ(waiting.blocked.size(), 1) << "the earlier pin is blocked too, but is not this request's";
+  EXPECT_EQ(waiting.blocked[0].change, (Change{SpineId(4), TorId(0), TorId(2)}));
+
+  request.force = true;
+  const DryRun forced = foresee(request).value();
+  EXPECT_EQ(forced.end, DryRun::End::kDone);
+  EXPECT_THAT(forced.dark, ElementsAre(testing::Field(&DarkCircuit::circuit, circuit(4, 0, 5))));
+  EXPECT_GT(forced.dropping, Rate());
+  EXPECT_EQ(leader().second.pins, 1);
+}
+
 TEST_F(DryRuns, AStepBehindABlockedOneNeverBegins) {
   load_two_circuits(gbps(270));
   ApplySchedule apply = connect(circuit(4, 0, 2));

@@ -66,6 +66,7 @@ class DryLeader final : private Proposer, private RequestFront {
     watch();
     if (auto* apply = std::get_if<ApplySchedule>(&request.body)) shorten_waits(*apply);
     if (const auto* drain = std::get_if<SetDrained>(&request.body)) draining_ = drain->parts();
+    if (const auto* pins = std::get_if<SetPins>(&request.body)) note_pins(pins->pin);
     core_.requests().open().push_back({.client = NodeId{Role::kClient, 0}, .request = std::move(request)});
     std::optional<DryRun::End> end;
     for (; !end; end = find_end()) take_turn();
@@ -99,6 +100,13 @@ class DryLeader final : private Proposer, private RequestFront {
     for (ScheduleStep& step : apply.schedule.steps) {
       skipped += skips_.emplace_back(std::max<Duration>(step.at - last - longest_wait(), 0s));
       last = std::exchange(step.at, step.at - skipped);
+    }
+  }
+
+  void note_pins(std::span<const Circuit> pins) {
+    for (const auto& [spine, src, dst] : pins) {
+      pinning_.insert({spine, src, dst});
+      if (site_.fabric.demand_aware.duplex) pinning_.insert({spine, dst, src});
     }
   }
 
@@ -254,8 +262,9 @@ class DryLeader final : private Proposer, private RequestFront {
 
   // A policy that runs also clears idle circuits away, which it would have done without the request.
   void note_dark(const StageEntry& entry) {
+    bool for_pin = false;
     const auto note = [&](const Circuit& circuit) {
-      const bool asked = entry.step || state_.intents().displaces(circuit) ||
+      const bool asked = entry.step || for_pin || state_.intents().displaces(circuit) ||
                          draining_.covering(site_.cabling, circuit) ||
                          (site_.fabric.demand_aware.duplex &&
                           state_.intents().displaces({circuit.spine, circuit.dst, circuit.src}));
@@ -275,8 +284,11 @@ class DryLeader final : private Proposer, private RequestFront {
     };
     std::optional<SpineId> last;
     for (const Change& change : entry.stage.changes) {
+      for_pin = pinning_.contains({change.spine, change.src, change.dst});
       for_each_displaced(state_.wiring(), change, note);
-      if (state_.intents().is_open(change.spine, change.src) || is_planned_move(change)) progress_at_ = now_;
+      if (std::exchange(for_pin, false) || state_.intents().is_open(change.spine, change.src) ||
+          is_planned_move(change))
+        progress_at_ = now_;
       if (std::exchange(last, change.spine) == change.spine || !entry.stage.blackout) continue;
       const Matching& matching = state_.wiring()[change.spine];
       for (const TorId src : matching.tors()) {
@@ -313,6 +325,8 @@ class DryLeader final : private Proposer, private RequestFront {
 
   // If not, the request can only be waiting for a fault to end, which here none does.
   [[nodiscard]] bool has_stages_left() const {
+    if (!pinning_.empty())
+      return !std::ranges::all_of(pinning_, [&](const Circuit& pin) { return state_.wiring().has(pin); });
     return draining_.empty() ? state_.schedule_runs()
                              : draining_.without(core_.drains().waiting()) != draining_;
   }
@@ -347,6 +361,7 @@ class DryLeader final : private Proposer, private RequestFront {
     if (!draining_.empty()) core_.rollout().executor().list_blocked(now_, true, found);
     std::erase_if(found.listed, [&](const BlockedChange& each) {
       const auto [spine, src, dst] = each.change;
+      if (!pinning_.empty()) return !pinning_.contains({spine, src, dst});
       if (draining_.empty())
         return state_.is_locked({spine, src, dst}) && !state_.intents().is_open(spine, src);
       if (dst != kNoTor) return !is_planned_move(each.change);
@@ -373,7 +388,8 @@ class DryLeader final : private Proposer, private RequestFront {
   LossEstimate loss_;
   LeaderCore core_;
   std::optional<Rejection> refusal_;
-  DrainSet draining_;            // Empty if the request is a schedule.
+  DrainSet draining_;  // Both are empty if the request is a schedule.
+  std::set<Circuit> pinning_;
   std::vector<Duration> skips_;  // Before each step.
   Duration skipped_{};
   Wiring lit_at_start_{site_.fabric};
@@ -398,8 +414,10 @@ class DryLeader final : private Proposer, private RequestFront {
 Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorRequest request,
                         SteadyModel model, const std::function<bool()>& is_out_of_time) {
   const auto* drain = std::get_if<SetDrained>(&request.body);
-  if (drain != nullptr ? !drain->drained : !std::holds_alternative<ApplySchedule>(request.body))
-    return bad_input("only a schedule or a drain has a dry run");
+  const auto* pins = std::get_if<SetPins>(&request.body);
+  if (!std::holds_alternative<ApplySchedule>(request.body) && !(drain != nullptr && drain->drained) &&
+      !(pins != nullptr && !pins->pin.empty()))
+    return bad_input("only a schedule, a pin or a drain has a dry run");
   std::optional<Site> leaders;
   if (!settings_unlike(situation.settings, list_settings(local.fabric)).empty()) {
     Fabric fabric = HELIO_TRY(fabric_in_force(local.fabric, situation.settings));

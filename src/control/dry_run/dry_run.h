@@ -1,4 +1,5 @@
-// Finds what a schedule or a drain would do, by having a copy of the leader carry it out in virtual time.
+// Finds what a schedule, a pin or a drain would do, by having a copy of the leader carry it out in virtual
+// time.
 //
 // The copy has the leader's own checks, executor, planner and rules for `done`, and starts from its state and
 // rows. Only the log, the switches and the hosts are stand-ins. It runs in the client, so the leader's part

@@ -16,7 +16,8 @@ Path path_of_trickles(const Fabric& fabric) {
 
 }  // namespace
 
-Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads)
+Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads,
+                 std::span<const TimedRequest> others)
     : site_(site),
       trace_end_(kTraceStart + experiment.trace.length()),
       warm_up_end_(experiment.warm_up > 0s ? kTraceStart + experiment.warm_up : kNever),
@@ -25,7 +26,7 @@ Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t s
       threads_(std::min(threads, site.layout.hosts + 2), kThreadsWaitFor),
       hosts_(site.layout.hosts),
       switches_(site, seed),
-      leader_(site, experiment, switches_),
+      leader_(site, experiment, switches_, others),
       links_(site),
       calm_(site.fabric, leader_.requests().judged_at()),
       window_(hosts_.size()),

@@ -27,8 +27,9 @@ struct Records {
 // difference to the results.
 class Cluster {
  public:
-  // The references outlive this.
-  Cluster(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads);
+  // The references outlive this. `others` are as for Requests.
+  Cluster(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads,
+          std::span<const TimedRequest> others = {});
 
   [[nodiscard]] Time now() const { return now_; }
   // Takes one window, which ends by `latest`, through all phases. It ends with the link model's period in

@@ -36,7 +36,8 @@ std::size_t fragments_of(const Entry& entry) {
 
 }  // namespace
 
-Leader::Leader(const Site& site, const Experiment& experiment, Switches& switches)
+Leader::Leader(const Site& site, const Experiment& experiment, Switches& switches,
+               std::span<const TimedRequest> others)
     : site_(site),
       costs_(site.fabric.rehearsal),
       switches_(switches),
@@ -46,7 +47,7 @@ Leader::Leader(const Site& site, const Experiment& experiment, Switches& switche
       links_(site, elected_at_, kTerm, state_, *this),
       core_(site, state_, demand_, links_, *this, planners_,
             {.now = elected_at_, .progress_at = elected_at_}),
-      requests_(core_, experiment, elected_at_ + kUntilSwitchesServe),
+      requests_(core_, experiment, elected_at_ + kUntilSwitchesServe, others),
       orders_(site, state_, core_.drains(), demand_),
       notices_(costs_, experiment.notices),
       disk_(costs_.disk_sync, site.fabric.consensus.replicas == 1) {

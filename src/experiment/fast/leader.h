@@ -15,7 +15,8 @@ namespace heliostat::fast {
 class Leader final : private Proposer {
  public:
   // The references outlive this.
-  Leader(const Site& site, const Experiment& experiment, Switches& switches);
+  Leader(const Site& site, const Experiment& experiment, Switches& switches,
+         std::span<const TimedRequest> others);
 
   // Each arrives no earlier than the last `end` that it ran until.
   void expect(std::vector<ReportOnItsWay>& reports);

@@ -15,7 +15,8 @@ constexpr Duration kRecordedAfterTraffic = 100ms;
 
 }  // namespace
 
-Requests::Requests(LeaderCore& core, const Experiment& experiment, Time ready_at)
+Requests::Requests(LeaderCore& core, const Experiment& experiment, Time ready_at,
+                   std::span<const TimedRequest> others)
     : core_(core), site_(core.view().site), experiment_(experiment) {
   const Time start =
       kTraceStart + kHopsOfCall * (site_.fabric.rehearsal.hop + site_.fabric.rehearsal.message);
@@ -35,6 +36,10 @@ Requests::Requests(LeaderCore& core, const Experiment& experiment, Time ready_at
     call.fault = &fault;
     call.request.force = fault.force;
     judged_at_.push_back(start + fault.at);
+  }
+  for (const auto& [at, request] : others) {
+    calls_.push_back({.at = start + at, .request = request, .follows_state = true});
+    judged_at_.push_back(start + at);
   }
   std::ranges::stable_sort(calls_, {}, &Call::at);
   std::ranges::sort(judged_at_);
@@ -107,6 +112,11 @@ bool Requests::awaited() const {
          std::ranges::any_of(
              core_.requests().open(),
              [&](const OpenRequest& open) { return open.client && is_awaited(calls_[open.client->index]); });
+}
+
+std::optional<OperatorReply> Requests::reply_to(RequestId id) const {
+  const auto call = std::ranges::find(calls_, id, [](const Call& each) { return each.request.id; });
+  return call != calls_.end() ? call->reply : std::nullopt;
 }
 
 OperatorReply Requests::last_word_on(const Call& call) const {

@@ -8,12 +8,20 @@
 
 namespace heliostat::fast {
 
+// Any request, at a time of the trace.
+struct TimedRequest {
+  Duration at{};
+  OperatorRequest request;
+};
+
 // What an experiment asks of the leader: its recorded state, its schedule, its drains and its reservations.
 // It stands in for their clients, each of which waits for its answer.
 class Requests final : private RequestFront {
  public:
-  // The references outlive this. The leader serves from `ready_at` on.
-  Requests(LeaderCore& core, const Experiment& experiment, Time ready_at);
+  // The references outlive this. The leader serves from `ready_at` on. The `others` are made beside the
+  // experiment's own. They may be of kinds that no file can name, and the run does not wait for them.
+  Requests(LeaderCore& core, const Experiment& experiment, Time ready_at,
+           std::span<const TimedRequest> others);
 
   // Whether the experiment has any.
   [[nodiscard]] bool any() const { return !calls_.empty(); }
@@ -32,6 +40,8 @@ class Requests final : private RequestFront {
   [[nodiscard]] Time last_due() const { return last_due_; }
   // Whether a run whose traffic is over must still wait for any.
   [[nodiscard]] bool awaited() const;
+  // The final answer to one of the others, if it has come.
+  [[nodiscard]] std::optional<OperatorReply> reply_to(RequestId id) const;
   void conclude(Ending& ending) const;
 
  private:

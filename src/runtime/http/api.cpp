@@ -441,7 +441,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
       revoking(with_body(
           changing("/v1/restore", restore, {"undo_later", "other_cluster", "old_tokens", "force"}))),
-      changing("/v1/pin", pin<true>, {"spine", "src", "dst", "force"}),
+      changing("/v1/pin", pin<true>, {"spine", "src", "dst", "force", "dry_run"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       {"GET", "/v1/reservations", Permission::kView, kCallCost, {}, bound(show_reservations)},
       reserving(with_body(changing("/v1/reservations", reserve, {"job", "ttl", "priority"}))),
