@@ -181,6 +181,19 @@ TEST(Reporter, AnIdleHostLeavesASilentCollectorBeforeItsRowsAreStale) {
   }
 }
 
+TEST(Reporter, AnIdleHostThatHasJustMovedIsQuietAndStillLeavesInTime) {
+  IdleHost host(100ms);
+  host.driver.disconnect(kOwnCollector);
+  host.run(100ms);
+  const auto answered = host.run(300ms);
+  EXPECT_EQ(answered.size(), 10);
+  const auto sent = host.run(1s, false);
+  const auto moved =
+      std::ranges::find_if(sent, [&](const auto& each) { return each.second != answered.back().second; });
+  ASSERT_NE(moved, sent.end());
+  EXPECT_LE(moved->first - answered.back().first, 90ms);
+}
+
 TEST(Reporter, TellsOfLightTrafficWithinAPeriodAndThenOnlyKeepsItsRowsFresh) {
   for (Duration phase = 0ms; phase < 30ms; phase += 10ms) {
     IdleHost host(100ms);

@@ -80,7 +80,7 @@ void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& h
   connected_ = true;
   if (hosts_reach_leader(site_)) leader_ = heard.leader;
   give_up_at_ = kNever;
-  unanswered_ = {};
+  unanswered_ = kept_back_ = {};
   consider_leaving(now, heard.cut_off);
 }
 
@@ -126,7 +126,7 @@ void Reporter::move_to(Time now, std::uint32_t collector) {
   extra_patience_ =
       connected_ ? 0s : std::min(2 * extra_patience_ + patience(control_), longest_pause(site_.layout));
   connected_ = false;
-  unanswered_ = {};
+  unanswered_ = kept_back_ = {};
   give_up_at_ = now + patience(control_) + extra_patience_;
   // The last reports may have been lost with the old collector.
   for (const TorId tor : site_.layout.tors_of(host_)) meter_.changed().add(tor);
@@ -194,7 +194,10 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   }
   slice_due_ = slices_.next_after(now);
   reports.progress = progress();
-  if (may_keep_back(now, reports)) return;
+  if (may_keep_back(now, reports)) {
+    kept_back_ += interval;
+    return;
+  }
   // While its collector is late, the leader would otherwise find the host stale.
   const bool unheard = !connected_ || unanswered_ >= 2 * control_.report_period;
   reports.copied = unheard && leader_;
@@ -202,17 +205,19 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   // Counted in reports sent, so that a host that was itself held up does not blame its collector.
   unanswered_ += interval;
   // If the last move did not help, all collectors are probably slow, and handshakes would slow them more.
-  const Duration borne =
-      now < moved_at_ + kCalmAfter ? std::max(patience(control_), 2 * trip_) : longest_silence(control_);
+  // The rows have been ageing since the last report that was answered, so the longer wait counts from that.
+  const Duration borne = std::max(
+      longest_silence(control_),
+      now < moved_at_ + kCalmAfter ? std::max(patience(control_) - kept_back_, 2 * trip_) : Duration());
   if (connected_ && unanswered_ >= borne) give_up_at_ = now;
 }
 
-// A report with no news need not go in every period. Reports do while the collector owes an answer or is new,
+// A report with no news need not go in every period. Reports do while the collector owes an answer,
 // since that is how the host finds out that it has failed.
 bool Reporter::may_keep_back(Time now, const Reports& reports) {
   if (told_rows_.empty()) return false;
   State state{reports.progress, queues_.overflow()};
-  const bool is_settled = connected_ && unanswered_ == 0s && now >= moved_at_ + kCalmAfter && held_.empty();
+  const bool is_settled = connected_ && unanswered_ == 0s && held_.empty();
   if (is_settled && now < keep_alive_at_ && state == told_ &&
       std::ranges::none_of(reports.rows.views(), [&](const RowView& row) { return is_news(row); }))
     return true;

@@ -90,6 +90,7 @@ class Reporter {
   Time moved_at_ = kLongAgo;
   Duration extra_patience_{};
   Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
+  Duration kept_back_{};   // And those that were not sent.
   Duration trip_{};        // Of the last answer, from whichever collector.
   Time searched_at_ = kLongAgo;
   Time call_home_at_;
