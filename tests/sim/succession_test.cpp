@@ -98,9 +98,9 @@ TEST_F(SucceedingDespiteStalls, ALeaderThatKeepsStallingHandsOverToOneThatDoesNo
   EXPECT_EQ(leader().second.term, term.next());
 }
 
-TEST_F(SucceedingDespiteStalls, AFewStallsOrThoseOfEveryReplicaMoveNothing) {
+TEST_F(SucceedingDespiteStalls, ABusyMomentOrTheStallsOfEveryReplicaMoveNothing) {
   const Token term = leader().second.term;
-  stall(3, [&] { return std::vector{leader().first}; });
+  stall(7, [&] { return std::vector{leader().first}; });
   wait(2s);
   stall(50, [&] { return replicas_; });
   EXPECT_EQ(leader().second.term, term);

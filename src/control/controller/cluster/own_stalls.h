@@ -32,6 +32,7 @@ class OwnStalls {
     std::ranges::sort(lengths);
     return std::accumulate(lengths.begin(), lengths.end() - kHiccups, Duration());
   }
+  [[nodiscard]] Time last_ended_at() const { return stalls_.empty() ? kLongAgo : stalls_.back().first; }
 
  private:
   static constexpr Duration kShortest = 4ms;  // A burst's own work takes less.

@@ -15,6 +15,9 @@ constexpr int kVotersPatience = LinkGauge::kRounds - 2;
 constexpr std::size_t kQuestionsKept = 64;
 // In a second. A hand-over holds up needs for some milliseconds too, so less is not worth one.
 constexpr Duration kHarmlessStalls = 40ms;
+// One busy moment stays in that sum for a second. So stalls must go on for this long, with no lull of half of
+// it.
+constexpr Duration kStallsGoOnFor = 400ms;
 
 // Taking requests comes first, and hearing demand second.
 auto rank_of(Reach reach, std::size_t switches, Token term) {
@@ -107,7 +110,7 @@ void Succession::take_office(Time now, Token term) {
   inherited_stalls_ = {left_for.stalled, now};
   straggling_ = {{left_for.straggling_percent, now}};
   resending_ = {{left_for.resent_percent, now}};
-  slow_since_ = kNever;
+  slow_since_ = stalling_since_ = kNever;
 }
 
 Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
@@ -150,7 +153,9 @@ void Succession::judge_round(Time now) {
   if (late.news) hurry_until_ = now + link_rounds::kHurriedRounds * round_;
   own_ = gauge_.reach(now, LinkGauge::kRounds, tolerance_ + 2 * own_lag_);
   own_.stalled = stalls_.total();
-  if (own_.stalled > kHarmlessStalls) compare_until_ = hurry_until_ = now + kMemory;
+  const bool stalling = own_.stalled > kHarmlessStalls && now < stalls_.last_ended_at() + kStallsGoOnFor / 2;
+  stalling_since_ = stalling ? std::min(stalling_since_, now) : kNever;
+  if (stalling) compare_until_ = hurry_until_ = now + kMemory;
   note(now, own_);
   distance_ = gauge_.distance_to_switches();
   write_cycle_ = gauge_.write_cycle();
@@ -204,8 +209,9 @@ bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
 
 // Stalls that the last leader had too come with the work of leading. Those of a leader that shares its
 // machine with the voter would move with the lead.
-bool Succession::stalls_much_less(ReplicaId id, Reach own, Reach rival) const {
-  if (own.stalled <= 2 * std::max(rival.stalled, inherited_stalls_.figure) + kHarmlessStalls ||
+bool Succession::stalls_much_less(Time now, ReplicaId id, Reach own, Reach rival) const {
+  if (stalling_since_ > now - kStallsGoOnFor ||
+      own.stalled <= 2 * std::max(rival.stalled, inherited_stalls_.figure) + kHarmlessStalls ||
       rank_of(rival, switches_, term_) < rank_of(own, switches_, term_) || is_slower(rival.delay, own.delay))
     return false;
   const std::vector<std::string> machines = machines_();
@@ -225,7 +231,7 @@ void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft
                   then.straggling_percent,
                   then.resent_percent,
                   own_.stalled};
-  if (stalls_much_less(rival, own, *answer.reach)) {
+  if (stalls_much_less(now, rival, own, *answer.reach)) {
     return raft.step_aside_for(
         rival,
         fmt::format("this replica keeps stalling, for {:.0f} ms of the last second", in_ms(own.stalled)));

@@ -62,7 +62,7 @@ class Succession {
   // For how long the rival must stay so much better. Empty if it is not better.
   [[nodiscard]] std::optional<Duration> proof_needed(Reach own, Reach rival) const;
   bool proves_less_lossy(ReplicaId id, Reach own, Reach rival);
-  [[nodiscard]] bool stalls_much_less(ReplicaId id, Reach own, Reach rival) const;
+  [[nodiscard]] bool stalls_much_less(Time now, ReplicaId id, Reach own, Reach rival) const;
   [[nodiscard]] bool is_slower(Duration one, Duration other) const;
   void weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft);
 
@@ -92,6 +92,7 @@ class Succession {
   Inherited<Duration> inherited_delay_;
   Inherited<Duration> inherited_stalls_;
   Time stays_until_ = kLongAgo;
+  Time stalling_since_ = kNever;
   Time slow_since_ = kNever;
   Duration distance_{};
   Duration write_cycle_{};
