@@ -34,9 +34,18 @@ class CredentialChange final : public OperatorCommand {
                      true}}};
     usage.examples = {fmt::format("heliostat {} ana{}", usage.words, kRevokes ? "" : " --out ana.token")};
     if (!kRevokes) usage.options.push_back({"--out", &out_, "A new file for the token", true});
-    if (kIssues)
+    if (kIssues) {
       usage.options.push_back(
           {"--kind", &kind_, "What it may do", false, {"operator", "reserver", "scheduler", "viewer"}});
+      usage.options.push_back({.name = "--max-priority",
+                               .target = &max_priority_,
+                               .help = "For a reserver: the highest priority that it may ask for",
+                               .range = {{0, kHighestPriority}}});
+      usage.options.push_back({.name = "--max-circuits",
+                               .target = &max_circuits_,
+                               .help = "For a reserver: how many circuits its jobs may have in all",
+                               .range = {{0, std::numeric_limits<std::int32_t>::max()}}});
+    }
     usage.options.push_back(
         {.name = "--as-replica",
          .target = &as_replica_,
@@ -49,6 +58,7 @@ class CredentialChange final : public OperatorCommand {
     Cluster cluster = HELIO_TRY(cluster_.load());
     if (as_replica_) cluster.serving = node_of(HELIO_TRY(replica_id(cluster, *as_replica_)));
     ChangeCredential request{kAction, name_, HELIO_TRY(parse_enum<Credential>(kind_))};
+    *request.limits = {max_priority_, max_circuits_};
     if (kRevokes) HELIO_TRY(cluster.check_if_process(name_));
     if (kRevokes) return change(cluster, std::move(request), fmt::format("{} is revoked.", name_));
 
@@ -57,7 +67,8 @@ class CredentialChange final : public OperatorCommand {
     const bool repeat = std::filesystem::exists(out_, ignored);
     call_.id_is_new = !call_.request_id;
     if (call_.id_is_new) call_.request_id = CallOptions::random_request_id();
-    const std::string purpose = fmt::format("{} {} {} {}", name_of(kAction), name_, kind_, *call_.request_id);
+    const std::string purpose = fmt::format("{} {} {} {}{}", name_of(kAction), name_, kind_,
+                                            *call_.request_id, as_options(*request.limits));
     if (!repeat) HELIO_TRY(write_new_token(out_, purpose));
     const std::string token = repeat ? read_token_file(out_).value_or("") : HELIO_TRY(read_token_file(out_));
     if (!was_made_for(token, purpose))
@@ -93,6 +104,8 @@ class CredentialChange final : public OperatorCommand {
   std::string name_;
   std::string out_;
   std::optional<std::int64_t> as_replica_;
+  std::optional<std::int64_t> max_priority_;
+  std::optional<std::int64_t> max_circuits_;
   std::string kind_ = "operator";
 };
 

@@ -24,6 +24,7 @@ class DemandCommand final : public OperatorCommand {
   }
 
   Result<> run() override {
+    cluster_.dials_any_host = drops_;
     Cluster cluster = HELIO_TRY(cluster_.load());
     const DemandQuestion question =
         HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top_, tor_, drops_, at_, date_now()));

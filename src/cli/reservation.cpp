@@ -1,5 +1,6 @@
 // `reservation make`, `release` and `list`.
 #include "cli/operator_command.h"
+#include "control/operator/operator_call.h"
 #include "control/operator/reservation_view.h"
 #include "formats/notice_file.h"
 #include "formats/reservation_file.h"
@@ -24,7 +25,9 @@ class ReservationMake final : public OperatorCommand {
                      {.name = "--priority",
                       .target = &priority_,
                       .help = "If it does not fit, it ends reservations of a lower one",
-                      .range = {{0, kHighestPriority}}}},
+                      .range = {{0, kHighestPriority}}},
+                     {"--dry-run", &call_.dry_run,
+                      "Change nothing, but say whether it would fit, and whose reservations it would end"}},
          .examples = {"heliostat reservation make train-7 pairs.csv --ttl 3600"}});
   }
 
@@ -35,7 +38,12 @@ class ReservationMake final : public OperatorCommand {
         job_, {}, static_cast<std::uint32_t>(priority_), std::chrono::round<Duration>(ttl_s_ * 1s)};
     LineReader lines = HELIO_TRY(LineReader::open(path_));
     request.pairs = HELIO_TRY(read_reserved_pairs(std::move(lines), cluster.site->fabric.tors));
-    return change(cluster, std::move(request), "Reserved, and lit.");
+    if (!call_.dry_run) return change(cluster, std::move(request), "Reserved, and lit.");
+    const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(request), call_));
+    if (json_) fmt::print("{}\n", preview_json(reply).dump());
+    HELIO_TRY(check_outcome(reply));
+    if (!json_) fmt::print("{}", preview_text(reply));
+    return {};
   }
 
  private:

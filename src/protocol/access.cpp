@@ -60,6 +60,11 @@ std::optional<NodeId> parse_node_name(std::string_view name) {
   return id;
 }
 
+std::string as_options(const ReserverLimits& limits) {
+  return (limits.priority ? fmt::format(" --max-priority {}", *limits.priority) : "") +
+         (limits.circuits ? fmt::format(" --max-circuits {}", *limits.circuits) : "");
+}
+
 std::vector<NamedCredential> original_credentials() {
   std::vector<NamedCredential> credentials;
   credentials.reserve(kFolderCredentials.size());
@@ -83,7 +88,7 @@ const NamedCredential* Keyring::find_key(const PublicKey& key) const {
 
 std::vector<Revocation> Keyring::revocations() const {
   std::vector<Revocation> all = revoked;
-  for (const auto& [name, holder] : original_credentials()) {
+  for (const auto& [name, holder, limits] : original_credentials()) {
     const Revocation found{holder, name};
     if (find(holder) == nullptr && std::ranges::count(revoked, found.subject(), &Revocation::subject) == 0)
       all.push_back(found);
@@ -116,6 +121,8 @@ Result<> Keyring::check(const ChangeCredential& change) const {
   if (change.action == kIssue) {
     if (known != nullptr) return bad_input("{} has a credential already: rotate or revoke it", change.name);
     if (change.kind == Credential::kFeeder) return bad_input("a feeder's credential cannot be issued");
+    if (change.kind != Credential::kReserver && *change.limits != ReserverLimits())
+      return bad_input("only a credential of the kind reserver can have limits");
     if (credentials.size() < kMostCredentials) return {};
     return bad_input("a cluster has at most {} credentials: revoke one first", kMostCredentials);
   }
@@ -130,7 +137,8 @@ void Keyring::apply(Token in_term, const ChangeCredential& change, Time at) {
   using enum ChangeCredential::Action;
   count_change(*this, in_term);
   at = std::max(at, after_all_revocations(*this));
-  if (change.action == kIssue) return credentials.push_back({change.name, {change.kind, change.key}});
+  if (change.action == kIssue)
+    return credentials.push_back({change.name, {change.kind, change.key}, change.limits});
   if (const std::optional<NodeId> process = parse_node_name(change.name))
     return note_revocation(*this, {.process = process, .at = at});
   const auto known = std::ranges::find(credentials, change.name, &NamedCredential::name);

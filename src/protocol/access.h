@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/enum_names.h"
 #include "base/ids.h"
 #include "base/result.h"
@@ -38,9 +39,20 @@ struct Requester {
   friend bool operator==(const Requester&, const Requester&) = default;
 };
 
+// What a reserver may ask for. Each is empty if there is no limit.
+struct ReserverLimits {
+  std::optional<std::uint32_t> priority;
+  std::optional<std::uint32_t> circuits;  // Of all its standing reservations together.
+
+  friend bool operator==(const ReserverLimits&, const ReserverLimits&) = default;
+};
+// Such as " --max-priority 5". Empty if there are none.
+std::string as_options(const ReserverLimits& limits);
+
 struct NamedCredential {
   std::string name;
   Requester holder;
+  Since<kFirstClusterVersion, ReserverLimits> limits;
 
   friend bool operator==(const NamedCredential&, const NamedCredential&) = default;
 };
@@ -50,8 +62,9 @@ struct ChangeCredential {
 
   Action action = Action::kIssue;
   std::string name;
-  Credential kind = Credential::kOperator;  // To issue.
-  PublicKey key{};                          // To issue or rotate.
+  Credential kind = Credential::kOperator;             // To issue.
+  PublicKey key{};                                     // To issue or rotate.
+  Since<kFirstClusterVersion, ReserverLimits> limits;  // To issue.
 };
 constexpr auto enum_names(ChangeCredential::Action) {
   return std::to_array<std::string_view>({"issue", "rotate", "revoke"});

@@ -177,6 +177,11 @@ struct OperatorRequest {
   // For as long as its client waits, its circuits go whether or not their traffic has another way. This is no
   // part of the request's identity, so a repeat can force one that is blocked.
   bool force = false;
+  // Only with a Reserve, which then changes nothing. If it would be done, the reply's reservations are the
+  // job's as it would be, and then those that it would end.
+  bool dry_run = false;
+
+  [[nodiscard]] bool well_formed() const { return !dry_run || std::holds_alternative<Reserve>(body); }
 };
 
 enum class Outcome : std::uint8_t {

@@ -10,7 +10,8 @@ bool asks_for(const OperatorRequest& request) {
 }
 
 inline bool only_reads(const OperatorRequest& request) {
-  return asks_for<ShowWiring, Explain, ShowAccess, TakeBackup, ShowSituation, ShowReservations>(request);
+  return request.dry_run ||
+         asks_for<ShowWiring, Explain, ShowAccess, TakeBackup, ShowSituation, ShowReservations>(request);
 }
 
 inline bool restates_wiring(const OperatorRequest& request) { return asks_for<RollBack, Restore>(request); }

@@ -59,21 +59,19 @@ TEST(Backups, AGrowthComesBackOrItsRepeatSaysThatItHasNot) {
 
   Backup without = lost.backup();
   without.growths.clear();
-  std::string version3 = encode_backup(without);
+  std::string version3 = encode_backup(without, 3);
   version3.resize(version3.size() - encode(without.growths).size() - encode(ReservationBook()).size() -
                   encode(without.scheduled).size());
-  version3[0] = 3;
   SavedLog other(3);
   ASSERT_TRUE(other.restore(decode_backup(version3).value()));
   EXPECT_EQ(fabric_outcome(other.state(), grow).outcome, Outcome::kReplaced);
 }
 
 TEST(Backups, ARestoreThatWasLoggedWithoutGrowthsIsStillRead) {
-  const std::string whole = encode_entry(RestoreEntry{.pins = {kPin}});
-  std::string earlier =
+  const std::string whole = encode_entry(RestoreEntry{.pins = {kPin}}, 3);
+  const std::string earlier =
       whole.substr(0, whole.size() - encode(std::vector<Growth>()).size() - encode(ReservationBook()).size());
-  earlier[0] = 3;
-  EXPECT_EQ(encode_entry(decode_entry(earlier, {}).value()), whole);
+  EXPECT_EQ(encode_entry(decode_entry(earlier, {}).value(), 3), whole);
   EXPECT_FALSE(decode_entry(earlier.substr(0, earlier.size() - 1), {}));
 }
 
@@ -249,7 +247,7 @@ TEST(Backups, ASecondUndoesNoChangeToDrainsAndSettingsThatTheFirstBrought) {
 
 std::vector<std::string> issued_in(const SavedLog& log) {
   std::vector<std::string> issued;
-  for (const auto& [name, holder] : log.facts().keyring.credentials) {
+  for (const auto& [name, holder, limits] : log.facts().keyring.credentials) {
     if (holder.key != PublicKey()) issued.push_back(fmt::format("{} {}", name, holder.key[0]));
   }
   return issued;

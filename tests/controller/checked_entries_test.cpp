@@ -70,9 +70,10 @@ TEST_F(CheckedEntries, ASnapshotThatEndsBeforeTheFollowedRequestsOpens) {
   commit(checked_now(SettingEntry{RequestId(1), SetPaused{true}}));
   CommittedFacts facts = state_.facts();
   facts.requests.back().end = RequestEnd::kDone;
-  std::string snapshot = version3::kVersion + encode(version3::State{facts});
+  std::string snapshot = encode_versioned(version3::State{facts}, version3::kVersion);
   // That version listed the open requests ahead of its last two facts.
-  snapshot.insert(1 + encode(facts).size() - encode(facts.cleared).size() - encode(facts.restated).size(),
+  snapshot.insert(encode_versioned(facts, version3::kVersion).size() - encode(facts.cleared).size() -
+                      encode(facts.restated).size(),
                   encode(std::vector{RequestId(1)}));
   ASSERT_TRUE(restore_snapshot(snapshot, {}, state_));
   EXPECT_TRUE(state_.is_open(RequestId(1)));

@@ -28,9 +28,8 @@ Fabric fabric_with(std::string_view equipment) {
 Backup as_of_0_7(Backup backup) {
   backup.scheduled.clear();
   backup.trail = {};
-  std::string bytes = encode_backup(backup);
+  std::string bytes = encode_backup(backup, 5);
   bytes.resize(bytes.size() - encode(backup.scheduled).size());
-  bytes[0] = 5;
   return decode_backup(bytes).value();
 }
 

@@ -155,7 +155,7 @@ class RestoreTrial : public OperatedCluster {
 
     const Backup restored = decode_backup(must(TakeBackup{}).backup).value();
     std::set<std::string> names;
-    for (const auto& [name, holder] : restored.keyring.credentials) {
+    for (const auto& [name, holder, limits] : restored.keyring.credentials) {
       if (holder.key != PublicKey()) names.insert(name);
     }
     require(restored.paused && restored.ports == backup.ports, Check::kRestore, "the wiring has moved on");

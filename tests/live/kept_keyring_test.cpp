@@ -44,7 +44,7 @@ TEST_F(KeptKeyrings, ADamagedFileLetsInNobodyUntilALeadersWordArrives) {
 
 TEST_F(KeptKeyrings, ReadsWhatTheLastReleaseKept) {
   const Keyring& old = only_ana_.keyring;
-  restarted_.open({encode(old.credentials) + encode(old.term) + encode(old.changes)});
+  restarted_.open({encode_versioned(old.credentials, 1).substr(1) + encode(old.term) + encode(old.changes)});
   EXPECT_FALSE(restarted_.take(with_ana_, kDecides));
   EXPECT_TRUE(restarted_.current()->credentials == old.credentials);
 }

@@ -53,18 +53,24 @@ std::string history_text(const AccessView& view) {
 
 nlohmann::ordered_json credentials_json(const AccessView& view) {
   auto credentials = nlohmann::ordered_json::array();
-  for (const auto& [name, holder] : view.keyring.credentials)
-    credentials.push_back(
-        {{"name", name}, {"kind", name_of(holder.kind)}, {"original", holder.key == PublicKey()}});
+  for (const auto& [name, holder, limits] : view.keyring.credentials) {
+    auto& entry = credentials.emplace_back(nlohmann::ordered_json{
+        {"name", name}, {"kind", name_of(holder.kind)}, {"original", holder.key == PublicKey()}});
+    const auto& [priority, circuits] = *limits;
+    if (priority) entry["max_priority"] = *priority;
+    if (circuits) entry["max_circuits"] = *circuits;
+  }
   return {{"credentials", std::move(credentials)}, {"revoked_processes", revoked_processes(view.keyring)}};
 }
 
 std::string credentials_text(const AccessView& view) {
   constexpr auto kRow = "{:<16} {:<10} {}\n";
   std::string text = fmt::format(kRow, "name", "kind", "shown by");
-  for (const auto& [name, holder] : view.keyring.credentials) {
-    text += fmt::format(kRow, name, name_of(holder.kind),
-                        holder.key == PublicKey() ? "the cluster folder's files" : "an issued token");
+  for (const auto& [name, holder, limits] : view.keyring.credentials) {
+    const std::string limited = *limits == ReserverLimits() ? "" : ", with" + as_options(*limits);
+    text +=
+        fmt::format(kRow, name, name_of(holder.kind),
+                    holder.key == PublicKey() ? "the cluster folder's files" : "an issued token" + limited);
   }
   if (const auto names = revoked_processes(view.keyring); !names.empty())
     text += fmt::format("The keys of these processes are revoked: {}\n", fmt::join(names, ", "));

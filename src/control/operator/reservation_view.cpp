@@ -1,4 +1,7 @@
 #include "control/operator/reservation_view.h"
+
+#include "control/operator/health.h"
+#include "control/operator/views.h"
 #include "fabric/key_units.h"
 
 namespace heliostat {
@@ -35,6 +38,24 @@ std::string reservations_text(const std::vector<ReservationView>& reservations) 
         each.ended.empty() ? fmt::format("{} s left", each.left / 1s) : "ended, as " + each.ended);
   }
   return text;
+}
+
+nlohmann::ordered_json preview_json(const OperatorReply& reply) {
+  nlohmann::ordered_json answer = outcome_json(reply);
+  answer["dry_run"] = true;
+  if (reply.reservations.empty()) return answer;
+  nlohmann::ordered_json all = reservations_json(reply.reservations);
+  answer["reservation"] = all.front();
+  all.erase(0);
+  answer["displaces"] = std::move(all);
+  return answer;
+}
+
+std::string preview_text(const OperatorReply& reply) {
+  const std::vector<ReservationView> ended(reply.reservations.begin() + 1, reply.reservations.end());
+  return fmt::format("Dry run: nothing was changed. The job would get {}, and end {}",
+                     counted(reply.reservations.front().circuits, "circuit"),
+                     ended.empty() ? "no other reservation.\n" : "these:\n" + reservations_text(ended));
 }
 
 }  // namespace heliostat

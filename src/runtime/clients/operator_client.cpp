@@ -76,8 +76,10 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
     timeout += std::max<Duration>(wait, 0s);
   }
   const RequestId id(options.request_id.value_or(CallOptions::random_request_id()));
-  OperatorRequest request{id, std::move(body), options.by, options.force};
+  OperatorRequest request{id, std::move(body), options.by, options.force, options.dry_run};
   RequestIds ids = ids_of(request, options.key_may_differ);
+  // A dry run is no repeat of the request that has its id.
+  if (options.dry_run) ids = {RequestId(fresh_incarnation().value)};
   request.id = ids.present;
   const Permission needed = permission_for(request);
   const bool may_repeat = options.request_id && !options.id_is_new && !only_reads(request);

@@ -28,6 +28,7 @@ struct CallOptions {
   bool key_may_differ = false;             // A change of credentials is a repeat whatever its key.
   Duration leaderless{};  // How long other calls found no leader while this one waited for its turn.
   bool force = false;     // As in OperatorRequest.
+  bool dry_run = false;   // Likewise.
   std::function<void(const LogMark&)> on_committed;  // Called as soon as that is known, and at the end.
 };
 

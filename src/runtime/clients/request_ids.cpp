@@ -14,8 +14,9 @@ namespace {
 // or it would be reported done without being carried out.
 RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) {
   if (const auto* change = std::get_if<ChangeCredential>(&request.body); change != nullptr && key_may_differ)
-    return bound_to_content({request.id, ChangeCredential{change->action, change->name, change->kind}},
-                            false);
+    return bound_to_content(
+        {request.id, ChangeCredential{change->action, change->name, change->kind, {}, change->limits}},
+        false);
   std::string bytes = encode(request.id);
   // Only what 0.5.0 took in is taken in, so that a repeat is known across an upgrade.
   const auto kind = static_cast<std::uint32_t>(request.body.index());
@@ -30,7 +31,9 @@ RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) 
   } else if (const auto* fabric = std::get_if<ApplyFabric>(&request.body)) {
     bytes += encode(kind) + encode(fabric->settings) + (fabric->cancels_growths ? "cancel" : "");
   } else {
-    bytes += encode(request.body);
+    Encoder(bytes, kFirstClusterVersion - 1)(request.body);
+    if (const auto* change = std::get_if<ChangeCredential>(&request.body))
+      bytes += as_options(*change->limits);
     if (const auto* change = std::get_if<ChangeMembers>(&request.body);
         change != nullptr && !change->destroyed)
       bytes.pop_back();

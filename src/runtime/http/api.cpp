@@ -108,9 +108,15 @@ Result<Body> restore(const Fabric& /*fabric*/, const HttpRequest& request) {
 Result<ChangeCredential> credential_change(ChangeCredential::Action action, const HttpRequest& request) {
   const auto name = request.query.find("name");
   if (name == request.query.end()) return bad_input("the parameter name is missing");
-  const auto kind = request.query.find("kind");
-  if (kind == request.query.end()) return ChangeCredential{action, name->second};
-  return ChangeCredential{action, name->second, HELIO_TRY(parse_enum<Credential>(kind->second))};
+  ChangeCredential change{action, name->second};
+  if (const auto kind = request.query.find("kind"); kind != request.query.end())
+    change.kind = HELIO_TRY(parse_enum<Credential>(kind->second));
+  auto& [priority, circuits] = *change.limits;
+  if (request.query.contains("max_priority"))
+    priority = HELIO_TRY(number(request, "max_priority", 0U, kHighestPriority));
+  if (request.query.contains("max_circuits"))
+    circuits = HELIO_TRY(number<std::uint32_t>(request, "max_circuits"));
+  return change;
 }
 
 Result<OperatorReply> call_for(const Cluster& cluster, IdleRuntimes& idle, const HttpRequest& request,
@@ -126,8 +132,13 @@ HttpResponse outcome_response(const OperatorReply& reply) {
   return {status_of(reply.outcome), to_text(outcome_json(reply), -1)};
 }
 
-Result<HttpResponse> dry_run_response(const Cluster& cluster, Body body, const CallOptions& options,
+Result<HttpResponse> dry_run_response(const Cluster& cluster, Body body, CallOptions options,
                                       SteadyModel model) {
+  if (std::holds_alternative<Reserve>(body)) {
+    options.dry_run = true;
+    const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), options));
+    return HttpResponse{status_of(reply.outcome), to_text(preview_json(reply), -1)};
+  }
   // Each builds a planner of its own, and may keep a core busy for seconds.
   constexpr Duration kLongestWait = 10s;
   static std::timed_mutex running;
@@ -146,8 +157,9 @@ Result<std::string> token_for(const Cluster& cluster, const HttpRequest& request
   if (!id) return fresh_token();
   const std::string secret =
       HELIO_TRY(read_whole_file(identity_file(cluster.credentials(), cluster.serving.value_or(NodeId()))));
-  return token_derived_from(secret, fmt::format("{} {} {} {} {}", request.path, change.name,
-                                                name_of(change.kind), *id, request.authorization));
+  return token_derived_from(
+      secret, fmt::format("{} {} {} {} {}{}", request.path, change.name, name_of(change.kind), *id,
+                          request.authorization, as_options(*change.limits)));
 }
 
 // The leader's keyring. Returns once this replica has caught up, so that its next answer to the client
@@ -384,6 +396,11 @@ Route with_body(Route route) {
   return route;
 }
 
+Route with_rows(std::string_view name, Route route) {
+  route.json_rows = name;
+  return with_body(std::move(route));
+}
+
 }  // namespace
 
 std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring,
@@ -435,7 +452,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       changing("/v1/rollback", roll_back, {"before", "force"}),
       {"GET", "/v1/history", Permission::kView, kCallCost, {}, bound(show_access, history_json)},
       {"GET", "/v1/credentials", Permission::kView, kCallCost, {}, bound(show_access, credentials_json)},
-      keying("/v1/credentials/issue", kIssue, {"name", "kind"}),
+      keying("/v1/credentials/issue", kIssue, {"name", "kind", "max_priority", "max_circuits"}),
       keying("/v1/credentials/rotate", kRotate, {"name"}),
       keying("/v1/credentials/revoke", kRevoke, {"name"}),
       {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
@@ -444,7 +461,8 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       changing("/v1/pin", pin<true>, {"spine", "src", "dst", "force", "dry_run"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       {"GET", "/v1/reservations", Permission::kView, kCallCost, {}, bound(show_reservations)},
-      reserving(with_body(changing("/v1/reservations", reserve, {"job", "ttl", "priority"}))),
+      reserving(
+          with_rows("pairs", changing("/v1/reservations", reserve, {"job", "ttl", "priority", "dry_run"}))),
       reserving(changing("/v1/reservations/release", release, {"job"})),
       changing("/v1/pause", pause<true>),
       changing("/v1/resume", pause<false>),
@@ -456,8 +474,8 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
                {"spine", "tor", "last_tor", "device", "force", "dry_run"}),
       changing("/v1/undrain", std::bind_front(drain<false>, std::cref(*cluster.site)),
                {"spine", "tor", "last_tor", "device"}),
-      with_body(
-          notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices)),
+      with_rows("notices", notice_route(notices, "POST", "/v1/notices",
+                                        {"job", "at", "replace", "request_id"}, send_notices)),
       notice_route(notices, "POST", "/v1/notices/withdraw", {"job", "request_id"}, withdraw_notices),
       notice_route(notices, "GET", "/v1/notices/ready", {"job"},
                    [](NoticeClient& client, const std::string& job, const HttpRequest& request) {

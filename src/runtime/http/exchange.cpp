@@ -116,6 +116,7 @@ class Exchange {
     request_.host = head[http::field::host];
     request_.origin = head[http::field::origin];
     request_.authorization = head[http::field::authorization];
+    request_.content_type = head[http::field::content_type];
   }
 
   awaitable<void> invite_body() {

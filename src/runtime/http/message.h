@@ -37,9 +37,10 @@ struct HttpRequest {
   std::string method;   // HEAD is presented as GET.
   std::string path;
   std::multimap<std::string, std::string> query;
-  std::string host;  // These three are headers, and empty if absent.
+  std::string host;  // These four are headers, and empty if absent.
   std::string origin;
   std::string authorization;
+  std::string content_type;
   std::string_view body;
   bool body_unread = false;     // It goes on. Only that of a POST is read whole.
   std::optional<Requester> by;  // What `authorization` shows, once the router has checked it.

@@ -7,6 +7,7 @@
 #include "formats/notice_file.h"
 #include "runtime/cluster/token_key.h"
 #include "runtime/cluster/tokens.h"
+#include "runtime/http/json_body.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -33,6 +34,12 @@ Result<> check_parameters(const Route& route, const HttpRequest& request) {
     if (request.query.count(name) > 1) return bad_input("{} is given twice", name);
   }
   return {};
+}
+
+// A schedule is JSON lines, so the label says nothing where the body is such a file.
+bool has_json_parameters(const Route& route, const HttpRequest& request) {
+  return request.method == "POST" && boost::istarts_with(request.content_type, "application/json") &&
+         (!route.takes_body || !route.json_rows.empty()) && !request.body.empty();
 }
 
 // Some clients cannot POST without a body.
@@ -75,7 +82,11 @@ Screening Router::screen(const HttpRequest& head) {
     caller = {.credential = shown ? caller.credential : "(anyone)", .route = std::string(route->path)};
   if (route->access == Permission::kNotify) {
     const Result<std::string> job = job_of(head);
-    if (!job) return unexpected(http_error(kBadRequest, job.error().message));
+    if (!job) {
+      // Its limits apply before the body is read.
+      const char* where = head.query.contains("job") ? "" : " from the address";
+      return unexpected(http_error(kBadRequest, job.error().message + where));
+    }
     caller.job = *job;
   }
   if (!charge(shown ? caller.name() : "(" + head.address + ")", route->cost))
@@ -98,10 +109,23 @@ HttpResponse Router::answer(const HttpRequest& request) {
     if (!shown) return http_error(HttpStatus::kUnauthorized, "this token has been revoked");
     checked.by = shown->holder;
   }
-  if (!route.takes_body && (request.body_unread || !says_nothing(request.body))) {
-    return http_error(HttpStatus::kBadRequest,
-                      fmt::format("{} {} takes no body; give any of [{}] in the address, after \"?\"",
-                                  route.method, route.path, fmt::join(route.parameters, ", ")));
+  JsonBody json;
+  if (has_json_parameters(route, request)) {
+    Result<JsonBody> read = read_json_body(request.body, route.json_rows);
+    if (!read) return http_error(HttpStatus::kBadRequest, read.error().message);
+    json = *std::move(read);
+    checked.query.insert(json.parameters.begin(), json.parameters.end());
+    checked.body = json.csv;
+    if (const Result<> known = check_parameters(route, checked); !known)
+      return http_error(HttpStatus::kBadRequest, known.error().message);
+  }
+  if (!route.takes_body && (request.body_unread || !says_nothing(checked.body))) {
+    return http_error(
+        HttpStatus::kBadRequest,
+        fmt::format("{} {} takes no body{}; give any of [{}] in the address, after \"?\"", route.method,
+                    route.path,
+                    route.method == "POST" ? " but JSON, with Content-Type: application/json" : "",
+                    fmt::join(route.parameters, ", ")));
   }
   Result<HttpResponse> response = route.answer(checked);
   if (response) return *std::move(response);

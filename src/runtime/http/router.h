@@ -23,7 +23,8 @@ struct Route {
   bool own_allowance = false;
   bool may_revoke_caller = false;
   bool for_any_site = false;
-  bool takes_body = false;  // If not, one is an error: it may hold parameters that the caller relies on.
+  bool takes_body = false;     // If not, one is an error: it may hold parameters that the caller relies on.
+  std::string_view json_rows;  // If the body is CSV: the member of a JSON body that may stand for it.
 };
 
 // Every route that needs Permission::kNotify takes this parameter.

@@ -132,7 +132,7 @@ Result<Backup> decode_earlier_backup(std::string_view bytes) {
       return decode<Backup>(std::string(bytes.substr(1)) + missing, {}, version_of(bytes));
   }
   if (bytes.starts_with(version2::kVersion))
-    return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));
+    return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1), {}, version_of(bytes))));
   return bad_input("this version does not know its format");
 }
 

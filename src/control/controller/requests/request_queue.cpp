@@ -107,6 +107,7 @@ bool RequestQueue::in_flight(const OpenRequest& open) const {
 
 std::optional<OperatorReply> RequestQueue::progress(Time now, OpenRequest& open, RequestFront& front,
                                                     Outbox& out) {
+  if (open.request.dry_run) return preview(now, open, front);
   if (open.phase == Phase::kConfirming) {
     const Checked<bool> begun = begin(now, open, front, out);
     if (!begun) return refusal_for(begun.error());
@@ -151,6 +152,16 @@ Checked<bool> RequestQueue::begin(Time now, OpenRequest& open, RequestFront& fro
   }
   HELIO_TRY(record_and_submit(now, open, std::move(checked), front, out));
   return true;
+}
+
+std::optional<OperatorReply> RequestQueue::preview(Time now, OpenRequest& open, RequestFront& front) {
+  if (!reservations_.prepare(now, open.request)) return std::nullopt;
+  const Checked<Entry> entry = checked_entry(now, open, front);
+  if (!entry) return refusal_for(entry.error());
+  if (const Checked<> fits = check_equipment(view_.site, state_, *entry); !fits)
+    return refusal_for(fits.error());
+  return OperatorReply{.reservations =
+                           reservations_.views_of(now, std::get<ReservationEntry>(*entry).change)};
 }
 
 bool RequestQueue::count_paths(Time now, RequestFront& front) {

@@ -60,6 +60,8 @@ class RequestQueue {
   void keep_reservations(Time now, const RequestFront& front);
   // Returns whether the request's entry has been proposed, or was committed earlier.
   Checked<bool> begin(Time now, OpenRequest& open, RequestFront& front, Outbox& out);
+  // Answers a dry run of a reservation, once its search has ended.
+  std::optional<OperatorReply> preview(Time now, OpenRequest& open, RequestFront& front);
   // Returns whether the count is whole.
   bool count_paths(Time now, RequestFront& front);
   // `checked` is the request's entry, if it has been checked already.

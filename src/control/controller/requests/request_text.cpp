@@ -48,8 +48,9 @@ std::string describe(const OperatorRequest& request) {
           },
           [](const ChangeCredential& change) {
             const bool issues = change.action == ChangeCredential::Action::kIssue;
-            return fmt::format("credential {} {:.64}{}{}", name_of(change.action), change.name,
-                               issues ? " --kind " : "", issues ? name_of(change.kind) : "");
+            return fmt::format("credential {} {:.64}{}{}{}", name_of(change.action), change.name,
+                               issues ? " --kind " : "", issues ? name_of(change.kind) : "",
+                               as_options(*change.limits));
           },
           [](const RollBack& back) {
             return "schedule rollback" + (back.before ? fmt::format(" {}", *back.before) : "");

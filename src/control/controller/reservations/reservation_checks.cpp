@@ -29,6 +29,26 @@ Checked<> check_pairs(const Fabric& fabric, std::span<const ReservedPair> pairs)
   return {};
 }
 
+Checked<> check_limits(const LeaderView& view, const NamedCredential& credential, const Reserve& asked) {
+  const auto& [most_priority, most_circuits] = *credential.limits;
+  if (most_priority && asked.priority > *most_priority) {
+    return because(Reason::kLimit, bad_input("the credential {} allows a priority of at most {}",
+                                             credential.name, *most_priority));
+  }
+  // A job that stands is renewed even if its owner has since been given a lower limit.
+  if (!most_circuits || !needs_spines(view.state.reservations(), asked)) return {};
+  const std::uint64_t wanted = circuits_for(view.site.fabric, asked.pairs);
+  std::uint64_t held = 0;
+  for (const Reservation& other : view.state.reservations().standing()) {
+    if (other.owner == credential.name && other.job != asked.job) held += other.circuits.size() + other.lacks;
+  }
+  if (wanted + held <= *most_circuits) return {};
+  const std::string why =
+      fmt::format("the credential {} allows {} circuits in all. The job takes {}, and its other jobs have {}",
+                  credential.name, *most_circuits, wanted, held);
+  return because(Reason::kLimit, wanted > *most_circuits ? bad_input("{}", why) : failed("{}", why));
+}
+
 }  // namespace
 
 bool needs_spines(const Reservations& all, const Reserve& asked) {
@@ -47,6 +67,7 @@ Checked<> check_reservation(const LeaderView& view, const OperatorRequest& reque
     return because(Reason::kCredential,
                    bad_input("job {} was reserved by {}, so only they or an operator may change it", own->job,
                              own->owner));
+  if (credential != nullptr) HELIO_TRY(check_limits(view, *credential, asked));
   if (!needs_spines(all, asked)) return {};
   if (own == nullptr && all.standing().size() == kMostReservations)
     return because(Reason::kLimit, failed("at most {} reservations can stand at once", kMostReservations));

@@ -232,6 +232,15 @@ std::vector<ReservationView> ReservationKeeper::views(Time now, bool whole) cons
   return views;
 }
 
+std::vector<ReservationView> ReservationKeeper::views_of(Time now, const ReservationBook& change) const {
+  std::vector<ReservationView> views;
+  views.reserve(change.standing.size() + change.ended.size());
+  for (const Reservation& each : change.standing) views.push_back(view_of(now, each, true));
+  for (const Reservation& each : change.ended)
+    views.push_back(view_of(now, *all_.find_standing(each.job), false));
+  return views;
+}
+
 std::string ReservationKeeper::explain(Time now, TorId src, TorId dst) const {
   std::string text;
   std::size_t spines_taken = 0;

@@ -55,6 +55,8 @@ class ReservationKeeper {
                                                      std::size_t& cursor) const;
   // If `whole`, with their pairs and circuits, and with those that have ended.
   [[nodiscard]] std::vector<ReservationView> views(Time now, bool whole) const;
+  // Of a change that has not been made: the jobs that it gives circuits, and then those that it ends.
+  [[nodiscard]] std::vector<ReservationView> views_of(Time now, const ReservationBook& change) const;
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
 
  private:
