@@ -74,4 +74,24 @@ A third run was stopped after 10 s, when the time set aside for these ran out. B
 
 The aim of 120 s is missed. The search keeps 28 of the 32 cores busy, and would take 134 s on all of them, so it needs less work and not only a better spread.
 
-These runs came before the last trial was played in every window. That adds a pass, which has not been timed on this trace.
+These runs came before the last trial was played in every window.
+
+**They could not be repeated.** The same trace on the packet fabric, with its 400 Gb/s circuits, later gave 3.43 for 1,238 core-seconds, and no change in between explains that.
+With `link_gbps` left at 100, twenty minutes around ToR 87's spell drop 46 TB at 2.34 times, and none with 400. Three windows cost four to five times as much. So those runs probably had the slower circuits.
+That harder case has not been searched again. There over half of the time is in the planner's searches for paths.
+
+## Fewer passes
+
+The day again, with 400 Gb/s circuits, on three or four threads of a busy machine. A pass costs from 55 core-seconds at the trace's own load to 185 at the answer.
+The profile of one window is flat, with nothing above 10%, so I went for fewer and shorter passes.
+
+| Change | Gain |
+|---|---|
+| At most 96 windows, here of 15 minutes, so that a quarter of what is played is warm-up and not a third | The first pass took 47 core-seconds in place of 56, side by side. The pass that fails at 4 times took 33 in place of 19, in separate runs |
+| A step goes no further than where a power law through the last two carried trials' drops reaches the limit | 7 trials in place of 11. It went 1, 2, 4, 2.83, 3.15, 3.43, 3.46 |
+| A trial that would end the search by failing is played to its end at once | No second pass for the bottleneck. The attempt that it replaces had cost 103 |
+| All three | 722 core-seconds in place of 1,238, with the same answer and the same racks |
+
+That is one run each, and 3.43 was a lucky estimate. On smooth synthetic curves, `scale_search_test.cpp` requires a quarter fewer trials than bisection. The curve only ever shortens a step, since the drops of a light load say nothing of a sharp knee ahead.
+
+On the two hours of seed 2, windows now give 3.45 and an unbroken search 3.47. The unbroken search is still bisection, and it had given 3.36, before changes to the controller's reports. So the earlier gap of 3.3% was that search's own scatter, which remains.

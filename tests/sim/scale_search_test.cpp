@@ -13,9 +13,10 @@ namespace {
 
 constexpr ScaleRange kWideRange{1e-12, 1e12};
 
-Trials search_curve(const std::function<Trial(double)>& rehearse, const CapacityLimits& limits = {}) {
+Trials search_curve(const std::function<Trial(double)>& rehearse, const CapacityLimits& limits = {},
+                    ScaleRange range = kWideRange) {
   Trials trials;
-  while (const std::optional<double> scale = next_scale(trials, limits, kWideRange)) {
+  while (const std::optional<double> scale = next_scale(trials, limits, range)) {
     trials.all.push_back(rehearse(*scale));
     if (trials.all.size() > 50) break;
   }
@@ -44,6 +45,25 @@ TEST(ScaleSearch, FindsAKneeOfAnySizeAndSharpness) {
     expect_within_one_percent(trials);
     EXPECT_LE(trials.all.size(), 22);
   }
+}
+
+TEST(ScaleSearch, InWindowsItFollowsTheDropsAndStillFindsASuddenKnee) {
+  Random random(2);
+  std::array<std::size_t, 2> steps{};
+  for (int turn = 0; turn < 500; ++turn) {
+    const double answer = 1 + 3 * random.fraction();
+    const double power = 4 + 12 * random.fraction();
+    const double knee = answer * (0.7 + random.fraction());
+    const auto smooth = [&](double scale) { return dropping(scale, 1e-4 * std::pow(scale / answer, power)); };
+    const auto sudden = [&](double scale) { return scale > knee ? dropping(scale, 1) : smooth(scale); };
+    const ScaleRange windowed{kWideRange.least, kWideRange.most, true};
+    expect_within_one_percent(search_curve(sudden, {}, windowed));
+    expect_within_one_percent(search_curve(smooth, {}, windowed));
+    EXPECT_LE(search_curve(sudden, {}, windowed).all.size(), 15);
+    steps[0] += search_curve(smooth).all.size();
+    steps[1] += search_curve(smooth, {}, windowed).all.size();
+  }
+  EXPECT_LT(steps[1], steps[0] * 3 / 4);
 }
 
 TEST(ScaleSearch, TriesAFewLighterLoadsOfALongTraceWhereNoTrialHasBeen) {

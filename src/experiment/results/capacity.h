@@ -65,10 +65,7 @@ struct Trials {
   [[nodiscard]] const Trial* largest_carried() const { return heaviest_below(smallest_not_carried()); }
   [[nodiscard]] double scale() const { return scale_of(largest_carried()); }
   [[nodiscard]] double heaviest_carried() const { return scale_of(heaviest_below(nullptr)); }
-
- private:
-  static double scale_of(const Trial* trial) { return trial != nullptr ? trial->scale : 0; }
-
+  // Of those that were carried. With no `limit`, of all.
   [[nodiscard]] const Trial* heaviest_below(const Trial* limit) const {
     const Trial* found = nullptr;
     for (const Trial& trial : all) {
@@ -78,6 +75,9 @@ struct Trials {
     }
     return found;
   }
+
+ private:
+  static double scale_of(const Trial* trial) { return trial != nullptr ? trial->scale : 0; }
 };
 
 }  // namespace heliostat

@@ -17,7 +17,7 @@ namespace {
 // journal/capacity-in-windows.md compares these with other lengths.
 constexpr Duration kShortestWindow = 10min;
 constexpr Duration kWindowWarmUp = 5min;
-constexpr std::int64_t kMostTraceWindows = 512;
+constexpr std::int64_t kMostTraceWindows = 96;  // Fewer and longer ones spend less on warming up.
 // A flow can outlast its window. With few enough bytes, such flows move the answer by less than its
 // precision.
 constexpr double kMostFlowShareInWindows = 0.01;
@@ -254,7 +254,9 @@ class CandidateSearch {
     const std::size_t cores_each = threads_() / scales.size();
     std::vector<Result<Trial>> batch(scales.size());
     ThreadPool(batch.size(), 0ns).run(batch.size(), [&](std::size_t index) {
-      batch[index] = try_scale(search_, candidate_, scales[index], engine_, cores_each);
+      // The trial that ends the search would otherwise be played twice, to find its bottleneck.
+      const bool to_the_end = search_.windows && is_last_step(trials_, scales[index]);
+      batch[index] = try_scale(search_, candidate_, scales[index], engine_, cores_each, to_the_end);
     });
     for (std::size_t index = 0; index < batch.size(); ++index)
       tried_ahead_.emplace(scales[index], std::move(batch[index]));
@@ -318,8 +320,7 @@ void CapacitySearch::cut_if_long(std::span<const CapacityCandidate> candidates) 
     return;
   const Duration length = std::chrono::ceil<std::chrono::minutes>(trace.length() / kMostTraceWindows);
   windows.emplace(trace, std::max(length, kShortestWindow), kWindowWarmUp);
-  // Far too heavy a load is dear, since nothing can stop a window during its warm-up.
-  load.scales.trials_for_stride = 3;
+  load.scales.in_windows = true;
   // Only one window at a time has to fit into a trace.
   load.limit_scales(std::ranges::max(windows->busiest_first(), {}, &TraceWindows::Window::bytes).bytes);
 }

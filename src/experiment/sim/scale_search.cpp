@@ -10,6 +10,9 @@ namespace {
 
 constexpr double kStep = 1.01 + 1e-9;      // The slack is for 1.01 / 1.00 in binary.
 constexpr std::size_t kMostEstimates = 8;  // After as many trials it only bisects, which always ends.
+// Until the answer has been passed, the step from one scale to the next doubles with each trial. But nothing
+// can stop a window during its warm-up, which makes far too heavy a load dear.
+constexpr std::size_t kWindowedTrialsForStride = 3;
 
 // The nearest number of three significant digits, or the nearest below or above.
 double three_digits(double scale, double (*round)(double) = std::round) {
@@ -17,7 +20,7 @@ double three_digits(double scale, double (*round)(double) = std::round) {
   return std::stod(fmt::format("{}e{}", round(scale / std::pow(10.0, exponent)), exponent));
 }
 
-// Completion times grow about as a power of the bytes. Drops follow no such law, and are bisected.
+// Completion times grow about as a power of the bytes.
 std::optional<double> estimate(const Trials& trials, const CapacityLimits& limits) {
   const Trial* low = trials.largest_carried();
   const Trial* high = trials.smallest_not_carried();
@@ -35,6 +38,19 @@ std::optional<double> estimate(const Trials& trials, const CapacityLimits& limit
          std::pow(high->scale / low->scale, std::log(limit_ms / low_ms) / std::log(high_ms / low_ms));
 }
 
+// Where a power law through the drops of the two heaviest loads that were carried reaches the limit. Trials
+// that drop too much are stopped, and so tell nothing of the curve.
+std::optional<double> extrapolate_drops(const Trials& trials, const CapacityLimits& limits) {
+  const Trial* low = trials.largest_carried();
+  if (low == nullptr || trials.all.size() >= kMostEstimates) return std::nullopt;
+  const Trial* lower = trials.heaviest_below(low);
+  if (lower == nullptr || lower->dropped_share == 0 || lower->dropped_share >= low->dropped_share)
+    return std::nullopt;
+  return low->scale *
+         std::pow(low->scale / lower->scale, std::log(limits.most_dropped_share / low->dropped_share) /
+                                                 std::log(low->dropped_share / lower->dropped_share));
+}
+
 }  // namespace
 
 std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range) {
@@ -45,15 +61,20 @@ std::optional<double> next_scale(const Trials& trials, const CapacityLimits& lim
   const double top = high != nullptr ? high->scale : three_digits(range.most);
   if (top <= bottom * kStep) return std::nullopt;
 
-  const double stride = std::pow(2.0, 1 + ((trials.all.size() - 1) / range.trials_for_stride));
-  const double blind = high == nullptr  ? bottom * stride
-                       : low == nullptr ? top / stride
-                                        : std::sqrt(bottom * top);
+  const double stride =
+      std::pow(2.0, 1 + ((trials.all.size() - 1) / (range.in_windows ? kWindowedTrialsForStride : 1)));
+  double blind = high == nullptr ? bottom * stride : low == nullptr ? top / stride : std::sqrt(bottom * top);
+  // A sharper knee may lie ahead than the drops so far show, so the curve only ever shortens a step.
+  if (range.in_windows) blind = std::min(blind, extrapolate_drops(trials, limits).value_or(blind));
   // A trial closer than 1% to either end would teach less than one at that distance.
   const double lowest = three_digits(bottom * kStep, std::floor);
   const double highest = three_digits(top / kStep, std::ceil);
   const double wanted = std::clamp(estimate(trials, limits).value_or(blind), bottom, top);
   return lowest >= highest ? lowest : std::clamp(three_digits(wanted), lowest, highest);
+}
+
+bool is_last_step(const Trials& trials, double scale) {
+  return trials.scale() < scale && scale <= trials.scale() * kStep;
 }
 
 bool closes_in(const Trials& trials, double scale) {

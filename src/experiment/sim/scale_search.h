@@ -8,14 +8,15 @@ namespace heliostat {
 struct ScaleRange {
   double least = 0;  // Above 0.
   double most = 0;
-  // Until the answer has been passed, the step from one scale to the next doubles after so many trials.
-  std::size_t trials_for_stride = 1;
+  bool in_windows = false;  // Such trials are dear and take turns, so the search steps with more care.
 };
 
 // The next scale to try, of three significant digits. Empty once a scale that was carried lies within 1% of
 // one that was not, or the range has run out.
 std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range);
 
+// Whether the search ends if this scale is not carried.
+bool is_last_step(const Trials& trials, double scale);
 // Whether the next scale is so near an earlier one that the answer will be near too.
 bool closes_in(const Trials& trials, double scale);
 
