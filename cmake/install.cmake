@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 
 install(TARGETS heliostat)
 install(FILES packaging/alerts.yml packaging/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
-install(FILES api/openapi.yaml api/tor.proto DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
+install(FILES api/openapi.yaml api/tor.proto examples/recommended.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
 install(PROGRAMS examples/reserve_job.py examples/tor_agent.py examples/training_loop.py
         DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
 install(FILES packaging/heliostat.service DESTINATION lib/systemd/system)

@@ -1,6 +1,8 @@
 """Which far ends the circuits get that are lit only to relay."""
 
 import csv
+import json
+from pathlib import Path
 
 import pytest
 
@@ -38,3 +40,14 @@ def test_a_filler_comes_from_a_tor_that_the_traffic_can_reach(heliostat, tmp_pat
     if dropped and relay in cut_off:
         raise FillerRelaysNothing(f"{dropped} Gb/s drop beside a filler from ToR {relay}")
     assert not dropped
+
+
+def test_the_recommended_fabric_carries_even_traffic_that_the_default_drops(heliostat):
+    heliostat("trace", "generate", "uniform", "--tors", 128, "--seconds", 0.1, "--load", 2.6, "--out", "t.csv")
+
+    def dropped(*fabric):
+        done = heliostat("rehearse", "--trace", "t.csv", "--tors", 128, *fabric, "--engine", "fast", "--out", "r",
+                         "--json")
+        return sum(json.loads(done.stdout)["bytes"]["dropped"].values())
+
+    assert dropped("--fabric", Path(__file__).parents[2] / "examples" / "recommended.toml") == 0 < dropped()

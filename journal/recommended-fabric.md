@@ -1,0 +1,41 @@
+# A fabric to recommend
+
+## The problem
+
+The default mix, of 16 static, 32 rotor and 16 demand-aware spines, carries up to 31% less than one with 48 rotors. An earlier study with a linear program found two causes.
+Static paths take several hops, so those spines carry little. And ports that no pair has earned are dark when a load begins.
+
+## The choice
+
+The defaults stay, since [lit ports surprise an operator](fillers.md#resting-on-fillers). `examples/recommended.toml` has 4, 44 and 16 spines, and `fill_from_percent = 0`.
+That study chose the counts: with no static spines, the p99 retarget time of `squeeze` rose from 13 to 42 ms.
+
+The aim was 95% of what 16 static spines and 48 rotors carry on five shapes, and 135% on `drift`. These are by the fast engine at 512 ToRs, on seed 5107, which had not been used before.
+
+| | `shift` | `alltoall` | `uniform` | `fanin` | `fanout` | `drift` | `squeeze` |
+|---|---|---|---|---|---|---|---|
+| Of 16 static and 48 rotors, % | **94.6** | 103 | 96 | 127 | 99 | 137 | 126 |
+| Of 64 rotors, % | 78 | 92 | 85 | 95 | 102 | 120 | 114 |
+
+`shift` misses by less than the search's own step of 1%. On seed 9201 it has 95.8%. It is limited by the dark time in which all heavy pairs move at once. Moving them in waves gave 108% in a prototype, and is not built.
+
+With example prices, the recommended fabric costs 14% more than 64 rotors, and so wins for the money only on `drift`. The electrical network loses by far, but that follows from the prices: a link of it takes three switch ports at 600, where a rotor takes one at 150.
+
+## A lit start was slow to rehearse
+
+The fast engine gave such a fabric ten idle minutes to light its ports, in which the planner looked for free ones every 6 ms. The study measured 12 s for a rehearsal that needed 0.12. It now gets what the full engine allows, rounded up to a second.
+
+## Faults, drains and duplex links
+
+By the full engine at 512 ToRs, for a second at the trace's own load, with the event at 200 ms. Each row ran on `drift`, on `drift` with duplex links, and on `uniform`. No run broke a promise or cut a pair off.
+
+| Event | Most that was dropped | A drain was done after |
+|---|---|---|
+| A drain of a static spine, a rotor or a demand-aware spine | Nothing | 313 to 393 ms |
+| A drain of a ToR | Nothing | 342 to 344 ms, but 845 on one-way `drift`, after the traffic had ended |
+| The leader or a static spine is killed | Nothing | |
+| A rotor is killed | 0.002% | |
+| A demand-aware spine is killed | 0.05% | |
+
+With duplex links, more than 1% of `drift`'s needs are never met, as its traffic is one-way and each link takes a port at both ends.
+None of this was tried near the fabric's limit, where a lost static spine is a quarter of them.
