@@ -34,7 +34,7 @@ def rehearse(request, heliostat, tmp_path):
 
 @pytest.mark.parametrize("nodes, setting, at_least_ms", [
     (["collector:0"], "", 0),  # Urgent reports that go straight to the leader need not meet the stall.
-    (["collector:0"], "packet_budget = 25000\ntor_hosts = 34", 25),  # From so many hosts they do.
+    (["collector:0"], "packet_budget = 25000\ntor_hosts = 34", 0),  # Nor do those that go through two collectors.
     (["switch:48"], "", 25),
     (["collector:1", "switch:49"], "", 25),
 ])
@@ -52,6 +52,17 @@ def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, tmp
         if score["max_ms"] > at_least_ms:
             return
     pytest.fail("no need met the stall")
+
+
+@pytest.mark.parametrize("action, mend", [("pause", "resume"), ("isolate", "heal")])
+def test_no_need_waits_for_a_stalled_collector(heliostat, rehearse, action, mend):
+    """So many hosts cannot report straight to the leader."""
+    setting = "packet_budget = 25000\ntor_hosts = 34"
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.8, "--out", "t.csv")
+    calm = rehearse(64, rehearsal=setting)
+    for at_ms in range(301, 401, 20):
+        score = rehearse(64, (at_ms, action, "collector:0"), (at_ms + 250, mend, "collector:0"), rehearsal=setting)
+        assert score["never_met"] == 0 and score["max_ms"] <= calm["max_ms"] + 3
 
 
 @pytest.mark.parametrize("also", [[], [(700, "kill", "leader")]])
