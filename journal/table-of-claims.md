@@ -44,9 +44,22 @@ It also compared the shared blocks with a table derived in full. 5,000 fault see
 
 So the two old copies of that rule disagreed whenever planning had moved a port between them. A new leader always followed the log's, and now every leader does. The test `ReplacedStep` holds that rule. The first 160 seeds had shown no difference at all.
 
+## After the switch
+
+| Check | Result |
+|---|---|
+| Fault seeds 1 to 2,000 | None failed |
+| `bench/search/changes.py`, 40 seeds, against 3b067ab7 | The same 20 of 38 cases were done, and none was left dropping |
+| 30,000 steps of four circuits at 2,048 ToRs, fast engine, one run on a busy machine | 2.6 processor seconds against 3.0, and the last step was exactly as late |
+
+Both comparisons include other changes that were made meanwhile. Reading the new code again found [bug 4481](bugs/4481-a-schedule-awaits-the-newest-claims.md), which none of these could show, as they have no planner thread.
+
 ## What it gained
 
 Each rule above has one home, and [`Force`](../src/control/controller/requests/force.h) has all of who may force what. The planner's thread no longer looks inside claims.
 
 **The code is no smaller.** `src/` grew by about 180 lines, where the aim was 1,500 fewer. `Rollout` lost 122, `Targets` 125 and the thread 24, but the table, its derivation and the planner's comparison took more.
 The guess had been that the copies were the bulk. They were about 300 lines. The rest of those files says when a removal is safe, and each case there came from a bug.
+
+Two wider rules still have several homes. Which circuits a change takes dark is worked out against the draft in `Targets`, and against the log in `StagedSteps`, for force and staged steps.
+And `done` for a drain and for a job is still decided apart from `RequestWatch`, as those rest on the hosts' word and on the job's own moves.

@@ -27,7 +27,7 @@ class PlannedAhead final : public Planner {
   }
   void claim(SharedClaims claims) override {
     EXPECT_TRUE(claims->steps.empty() || claims->paused) << "a step reached the planner ahead of its pause";
-    version_ = claims->version;
+    version_ = claims->version - behind;
   }
   [[nodiscard]] Progress progress() const override {
     return {{returned_ < stages_ ? 0 : version_, left, steps_left},
@@ -38,6 +38,7 @@ class PlannedAhead final : public Planner {
   std::set<Circuit> told_lit;
   std::size_t left = 0;
   std::size_t steps_left = 0;
+  std::uint64_t behind = 0;  // By so many tables, as a busy thread may be.
 
  private:
   int stages_;
@@ -127,6 +128,25 @@ TEST_F(RolloutTest, BesideAWaitingPinTheTargetIsOpenWhileThePlannerHasMoreLeftTh
   planner->left = 1;
   planner->steps_left = 0;
   rollout_.advance(now + 1s);
+  EXPECT_TRUE(reached_);
+}
+
+// Bug 4481.
+TEST_F(RolloutTest, TheTargetIsReachedThoughThePlannerNeverCatchesUpWithOtherEntries) {
+  ASSERT_TRUE(state_.apply(Token(1), SettingEntry{RequestId(1), SetPaused{true}}));
+  ASSERT_TRUE(state_.apply(Token(1), TargetEntry{.changes = {{SpineId(2), TorId(4), TorId(5)}}}));
+  planners_ = [&](const Fabric&, const Wiring&, Time) {
+    auto made = std::make_unique<PlannedAhead>(0);
+    made->behind = 1;
+    return made;
+  };
+  const Time now = links_.survey_deadline();
+  rollout_.advance(now);
+  EXPECT_FALSE(reached_) << "it has yet to read the step";
+  const Entry renewal = ReservationEntry{};
+  ASSERT_TRUE(state_.apply(Token(1), renewal));
+  rollout_.committed(now, renewal);
+  rollout_.advance(now + 1ms);
   EXPECT_TRUE(reached_);
 }
 

@@ -156,6 +156,7 @@ bool Executor::advance(Time now, std::optional<SpineId> restarting, const Staged
       std::exchange(claims_, std::make_shared<const Claims>(
                                  derive_claims(now, state_, holds_, *claims_, holds_.withheld == before)));
   holds_.soon_back.clear();
+  if (claims_->inherited || claims_->steps != earlier->steps) steps_version_ = claims_->version;
   planner_->claim(claims_);
   return !claims_->inherited && (forbids_earlier_moves(*earlier, *claims_, state_.wiring()) ||
                                  !std::ranges::includes(before, holds_.withheld));
@@ -163,7 +164,7 @@ bool Executor::advance(Time now, std::optional<SpineId> restarting, const Staged
 
 bool Executor::has_carried_all_steps() const {
   const Carried carried = planner_->progress().carried;
-  return carried.version == claims_->version && carried.steps_left == 0 && holds_.withheld.empty();
+  return carried.version >= steps_version_ && carried.steps_left == 0 && holds_.withheld.empty();
 }
 
 bool Executor::lock_waits() const {

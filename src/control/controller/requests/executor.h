@@ -79,6 +79,8 @@ class Executor {
   LeaderHolds holds_;
   Planner* planner_ = nullptr;
   SharedClaims claims_ = std::make_shared<const Claims>();
+  // Of the last table whose steps were new. A busy planner may never catch up with the very last.
+  std::uint64_t steps_version_ = 0;
   bool outdated_ = true;
   RemovalGate::Ports behind_jobs_;  // Their intents wait, and cross a job's circuit.
   // Sorted. These waited under an earlier leader, for nobody knows how long. So they are shown as blocked as
