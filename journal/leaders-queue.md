@@ -41,5 +41,5 @@ There the planner's thread can also lose its virtual core while the loop keeps i
 ## What follows
 
 - `bench/machines` now tells when a need was first *tried* from when the circuit that met it was planned, and prints the share that were planned again. The next run on many machines will so part the two causes.
-- Keeping a stalled spine out of use for a second would end most second attempts, but takes up to a quarter of the circuits from traffic that needs them all. The placer should instead use such spines last. That is not built.
-- A leader that keeps losing its processor should hand over. That is not built either.
+- Keeping a stalled spine out of use for a second would end most second attempts, but takes up to a quarter of the circuits from traffic that needs them all. The placer should instead use such spines last.
+- A leader that keeps losing its processor should hand over. [Both are now built](slow-switches-and-leaders.md).

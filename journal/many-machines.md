@@ -75,4 +75,4 @@ The question for that run: with gateways divided and links nearly silent at rest
 - 165 machines give 75 hosts and 13 gateways, or 118 hosts with `--control-only`. The first needs 8 cores for the recorder, five need 6, about 41 need 3, and the rest one.
 - Four programs, three cases and three runs are 36 turns of 33 s, or 20 minutes. A turn cannot be played again on the same machines without preparing anew.
 - The recorder's results are 35 to 50 MB, and the bare loop's are on the first replica's machine. Fetch each of those by itself.
-- The tool has run only on namespaces: never on over 24 machines, with gateways, or with real lost time.
+- The tool has run only on namespaces: never on over 24 machines, or with real lost time. With four gateways on 14 of them, it needed no change.

@@ -19,6 +19,7 @@ The first collector must now pass on every row that went both ways, news or not,
 Copies use only the first half of what a collector has saved of its share of the leader's packets. So under overload they stop, and the first route is as it was, but for half of its allowance for a burst.
 
 A host keeps three spares connected, and calls all of them at once: every 200 ms while it sends copies, and otherwise every second. They are ranked as gateways are, by how far each answer trails the first.
+At first a host called all three from its start, and a crowded cluster then took 13 to 18 s to become ready, in place of 11. Each call now adds one spare, and calls are 16 round trips apart on a slow network.
 With one fixed spare and a quarter of the collectors slow, one host in sixteen would have two slow routes. A host whose own collector fails moves to the best spare too.
 
 **A copy keeps no host fresh.** An urgent report has no word on the host's drains, so a spare that vouched for it would date its last such word, up to a second old, as new.
@@ -29,6 +30,8 @@ Freshness by a second route comes from the move: the leader takes a host's age f
 A host used to keep a report back only if it had no traffic at all. It now applies the collector's own test of what is news to the rows that it last sent, and otherwise reports every 30 ms.
 Nobody has to ask for exact rates, as I had thought: the keep-alive carries whole rows, so a drain is judged by rates that are at most 20 ms older than before.
 A host whose queues change still reports in every period, since trials judge by those. So this saves most for real boxes and `--control-only`, and little with emulated traffic.
+
+A host that had moved used to report in every period for 5 s, so that its longer patience would not leave it stale. Each hiccup of a busy machine so tripled a collector's load. The patience now counts from the last report that was answered.
 
 The watermark stays unbuilt, [for the same reasons](cost-of-idle-boxes.md#ages).
 
@@ -54,3 +57,11 @@ Two collectors were paused and woken in turn, for 5 to 60 ms each time. Needs co
 | Calm, now; one seed | 13.4 | 15.4 | 16.4 |
 | Stalls, before | 13.5, 13.5, 13.5 | 57.5, 56.3, 55.7 | 68.7, 68.3, 68.1 |
 | Stalls, now | 13.4, 13.5, 13.4 | 15.4, 15.5, 15.4 | 16.6, 22.3, 17.8 |
+
+The cost at full size was rehearsed with 4,096 ToRs on 72 hosts and 6 collectors, on the network of [docs/scale.md](../docs/scale.md#rehearsing-many-machines), with no stall. Each cell is one run, as p50 / p99 in ms.
+That model draws each packet's delay afresh, and [flatters copies](two-paths.md#it-is-not). So these show only that the extra bytes do no harm.
+
+| | `drift` | `squeeze` | `shift` |
+|---|---|---|---|
+| Before | 22.3 / 47 | 26.5 / 63 | 27.5 / 45 |
+| Now | 21.4 / 50 | 25.7 / 49 | 27.7 / 43 |

@@ -15,3 +15,8 @@
 - A late frame of the old boot looks like a new boot's, since boots have no order. It draws the switch back to the woken gateway, whose report of the old boot's death then closes the new boot's link.
 
 **Rejected.** Ignoring the boot that was heard before the present one. If the late frame is the first of its boot to arrive, that would shut out the living process.
+
+**What a fix would need,** from reading the code for two gateways. It was not run again on that.
+
+- `Stream::take` and `FrameLinks::admit` each turn to any boot that speaks, so both need the rule. One that would not shut out the living: a boot that was replaced stays so once its successor has acknowledged something sent after it was first heard. A dead boot can never do that.
+- A switch calls bytes passed on when it has sent them. It would have to wait until their receiver has acknowledged them, and the sender would then write off some that did arrive.
