@@ -116,6 +116,14 @@ groups:
           summary: "{{ $labels.instance }} cannot reach an optical switch. `heliostat status` names it"
           runbook_url: file:///usr/share/doc/heliostat/docs/equipment.md#when-a-device-fails
 
+      # The leader keeps off a slow device, whose agent then forgets that it was slow until it is used again.
+      - alert: HeliostatSlowDevice
+        expr: max_over_time(heliostat_switch_device_slow[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Device {{ $labels.device }} takes over three times as long to move as the fabric file says"
+          runbook_url: file:///usr/share/doc/heliostat/docs/equipment.md#a-slow-device
+
       - alert: HeliostatFailedPorts
         expr: heliostat_switch_failed_ports > 0
         for: 1m

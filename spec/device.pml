@@ -12,6 +12,9 @@
  * A Set may fail with any code. It has then landed, or landed in part, or been dropped, or may yet land. Its port waits
  * until it can land no more, and the agent then reads the configuration to learn which.
  * A new contact waits for the Sets of the last, unless it has a record that the last stopped with all of them answered.
+ * An agent also marks the ports of each Set, inputs and outputs, in memory that outlasts it, until no Set can land and
+ * no port rests. If it is killed, its successor makes contact at once. It leaves the marked ports alone until the wait
+ * is over, and then reads their configuration again, while the subscription runs on.
  * Only the log knows which boot was the last, and a log that has been forced may have lost that.
  * Left out: faults of the device, which cut a circuit whatever the agent does; a Set that lands later than the
  * device's timeout allows; and the agents of other spines, which are in spec/claims.pml.
@@ -49,6 +52,23 @@ byte was_peer, was_light;
 byte recorded_boot = 1, logged_boot;
 bool forced;
 
+/* The marks of this port and of output 1. `rival` is a Set of the first contact that gives output 1 to another input. */
+bool marked, output_marked, rival, killed, frozen, output_frozen;
+
+#ifdef UNMARK_A_FAILED_SET
+#define MAY_UNMARK ((!flying[0] || unjudged) && !resting && !rival)
+#elif defined(UNMARK_WHILE_IT_RESTS)
+#define MAY_UNMARK (!flying[0] && !rival)
+#else
+#define MAY_UNMARK (!flying[0] && !resting && !rival)
+#endif
+
+#ifdef THAW_AT_ONCE
+#define MAY_THAW true
+#else
+#define MAY_THAW (!entered[0] && !resting && !rival)
+#endif
+
 #ifdef THE_TOKEN_ALONE_IS_THE_ID
 #define ELECTION_ID(c) 1
 #else
@@ -62,12 +82,12 @@ bool forced;
 #else
 #define STOPPED_IN_ORDER (recorded_boot == logged_boot && !forced)
 #endif
-#define WRITES_ARE_OVER (STOPPED_IN_ORDER || !entered[0])
+#define WRITES_ARE_OVER (STOPPED_IN_ORDER || !entered[0] && !rival)
 
 #ifdef RECORD_WITH_A_SET_UNANSWERED
 #define MAY_RECORD true
 #else
-#define MAY_RECORD !flying[contact]
+#define MAY_RECORD (!flying[contact] && !rival)
 #endif
 
 #ifdef JUDGE_A_SET_THAT_MAY_YET_LAND
@@ -96,11 +116,23 @@ bool forced;
 #define REST_IS_OVER !resting
 #endif
 
+inline adopt() {
+  peer_shown = heard_peer == set_peer; awaited = false;
+  light = (heard_status == DARK && set_open -> ASKED : heard_status);
+#ifdef ADOPT_WHAT_IS_NOT_TUNED
+  lit = set_open && !frozen
+#else
+  lit = set_open && peer_shown && light == TUNED && !frozen
+#endif
+}
+
 /* A device whose configuration is locked refuses the claim too. With nobody to shut out, the agent does without. */
 inline make_contact(claims) {
   d_step {
-    !in_contact && WRITES_ARE_OVER && REST_IS_OVER && (claims || STOPPED_IN_ORDER);
-    doubted = false; resting = false;
+    !in_contact && (killed -> claims || !marked && !output_marked
+                            : WRITES_ARE_OVER && REST_IS_OVER && (claims || STOPPED_IN_ORDER));
+    frozen = killed && marked; output_frozen = killed && output_marked; marked = false; output_marked = false; killed = false;
+    doubted = false; resting = resting && frozen;
 #ifndef READ_BEFORE_CLAIMING
     if :: claims -> master = ELECTION_ID(contact) :: else fi;
 #endif
@@ -111,13 +143,33 @@ inline make_contact(claims) {
     set_peer = config_peer; set_open = config_open;
 #endif
     heard_peer = shown_peer; heard_status = shown_status; logged_boot = 0; recorded_boot = 1; forced = false;
-    in_contact = true; peer_shown = shown_peer == set_peer; awaited = false;
-    light = (shown_status == DARK && set_open -> ASKED : shown_status);
-#ifdef ADOPT_WHAT_IS_NOT_TUNED
-    lit = set_open
-#else
-    lit = set_open && peer_shown && light == TUNED
+    in_contact = true; adopt()
+  }
+}
+
+inline thaw() {
+  d_step {
+    (frozen || output_frozen) && MAY_THAW;
+    output_frozen = false;
+    if :: frozen -> frozen = false; set_peer = config_peer; set_open = config_open; adopt() :: else fi
+  }
+}
+
+inline send_rival() {
+  d_step {
+    contact == 0 && in_contact && !rival && !flying[0] && !unjudged && set_peer != 1 && sets < SETS;
+    sets++; rival = true;
+#ifndef MARK_ONLY_INPUTS
+    output_marked = true
 #endif
+  }
+}
+
+/* Whether the device lets it take the output, or refuses it, is not ours to say. */
+inline land_rival() {
+  d_step {
+    rival; rival = false;
+    if :: config_peer == 1 -> config_peer = 0; config_open = false; orders ! 0, false :: else fi
   }
 }
 
@@ -136,7 +188,11 @@ inline make_contact(claims) {
 inline send(p, o, fails) {
   d_step {
     in_contact && !unjudged && !(fails && has_failed) && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
-        (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN) && (p == 0 || !doubted && !resting);
+        (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN) && (p == 0 || !doubted && !resting) &&
+        !frozen && !(p == 1 && output_frozen) && !(contact == 0 && rival);
+#ifndef MARK_AFTER_SENDING
+    marked = contact == 0;
+#endif
     if
     :: fails -> has_failed = true; unjudged = true; was_peer = set_peer; was_open = set_open; was_shown = peer_shown;
                 was_light = light; was_doubted = doubted; was_resting = resting
@@ -180,7 +236,7 @@ inline drop_set(deletes) {
 
 inline give_up() {
   d_step {
-    in_contact && !unjudged && !flying[contact] && set_peer != 0 && (light == ASKED || light == TUNING);
+    in_contact && !frozen && !unjudged && !flying[contact] && set_peer != 0 && (light == ASKED || light == TUNING);
     peer_shown = true; light = DARK; awaited = false; doubted = DOUBT
   }
 }
@@ -238,11 +294,23 @@ inline end_contact(records, is_forced) {
   }
 }
 
+inline kill() {
+  d_step {
+    in_contact && contact == 0;
+    killed = true; contact++; in_contact = false; lit = false; forget_failure()
+  }
+}
+
 active proctype port() {
   if :: peer_first = true :: skip fi;
   do
   :: make_contact(true) :: make_contact(false)
   :: end_contact(false, false) :: end_contact(true, false) :: end_contact(false, true)
+  :: kill() :: thaw() :: send_rival() :: land_rival()
+  :: d_step { in_contact && contact == 0 && (marked || output_marked) && MAY_UNMARK; marked = false; output_marked = false }
+#ifdef MARK_AFTER_SENDING
+  :: d_step { in_contact && contact == 0 && flying[0]; marked = true }
+#endif
   :: drop_set(false) :: drop_set(true) :: judge_set()
   :: send_set(0, false) :: send_set(1, false) :: send_set(1, true) :: send_set(2, false) :: send_set(2, true)
   :: enter_set(0) :: enter_set(1) :: land_set(0) :: land_set(1)

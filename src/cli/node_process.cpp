@@ -69,15 +69,18 @@ Result<MemoFile> open_memo_file(const Cluster& cluster, NodeId id, const std::fi
 // They are kept in a memo, which no copy of a data folder brings back, and serve only one boot. Without a
 // memo, every boot waits for the Sets of the last.
 std::shared_ptr<CleanStops> take_clean_stops(const Cluster& cluster, NodeId id,
-                                             const std::filesystem::path& data_folder) {
+                                             const std::filesystem::path& data_folder, std::size_t ports) {
   const auto memo = std::make_shared<Result<MemoFile>>(open_memo_file(cluster, id, data_folder));
   const bool emptied = *memo && (*memo)->write("");
+  // A predecessor that is only paused could still change the marks.
+  const std::shared_ptr<std::uint8_t> marks =
+      emptied && (*memo)->was_abandoned() ? (*memo)->map_extra(ports).value_or(nullptr) : nullptr;
   return std::make_shared<CleanStops>(
       emptied ? (*memo)->found() : "",
-      [memo](const std::string& stops) {
+      [memo, marks](const std::string& stops) {
         if (*memo) std::ignore = (*memo)->write(stops);
       },
-      emptied && (*memo)->was_abandoned());
+      std::span(marks.get(), marks ? ports : 0));
 }
 
 // A device that the devices file does not list has emulated optics.
@@ -86,6 +89,9 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
   const Site& site = *cluster.site;
   const std::filesystem::path file = cluster.folder / kDevicesFileName;
   auto listed = HELIO_TRY(load_devices(file, site.fabric, site.cabling));
+  std::size_t ports = 0;
+  for (const DeviceId id : site.cabling.devices(spine))
+    ports += listed.contains(id) ? listed.at(id).cabling.size() : 0;
   std::shared_ptr<CleanStops> stops;
   GrpcDrivers real(runtime, std::ssize(site.cabling.devices(spine)));
   std::vector<std::unique_ptr<SwitchDriver>> drivers;
@@ -96,7 +102,7 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
       return std::unexpected(unlisted_device(file, site.cabling, id));
     if (device == listed.end()) continue;
     ConnectToDevice connect = HELIO_TRY(real.connect(device->second));
-    if (!stops) stops = take_clean_stops(cluster, node_of(spine), data_folder);
+    if (!stops) stops = take_clean_stops(cluster, node_of(spine), data_folder, ports);
     driver = real.make(std::move(device->second), site.fabric, std::move(connect), stops);
   }
   if (cluster.control_only) return make_bare_switch(site, spine, boot, std::move(drivers));

@@ -150,6 +150,8 @@ struct SwitchStatus {
   std::uint64_t rest_lapsed = 0;  // That of the last one whose circuits went back into use by themselves.
   std::vector<TorId> narrow;      // Sorted. Their interfaces to this spine are so, as in Intake.
   std::vector<DeviceIdentity> identities;  // Without the devices that are known to give none.
+  bool moves_slowly =
+      false;  // A device takes far longer than the fabric says, so the spine should be used last.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&

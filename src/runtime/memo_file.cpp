@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -86,7 +87,8 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
   made.machine_boot_ = machine_boot_for(spare);
   delete_orphans(folder, made.path_);
   // First, as a process that still runs may change what it has written.
-  made.abandoned_ = !is_open_elsewhere(made.path_);
+  std::error_code unknown;
+  made.abandoned_ = !is_open_elsewhere(made.path_) || (!fs::exists(made.path_, unknown) && !unknown);
   const std::optional<MemoRecord> record = read_memo_record(made.path_);
   if (record &&
       (record->machine_boot == made.machine_boot_ || record->machine_boot == machine_boot_for(true)))
@@ -94,7 +96,7 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
 
   // The first write takes the page, so later ones need no room.
   const auto start = [&]() -> Result<> {
-    made.file_ = HELIO_TRY(open_file(made.path_, O_WRONLY | O_CREAT));
+    made.file_ = HELIO_TRY(open_file(made.path_, O_RDWR | O_CREAT));
     flock(made.file_.get(), LOCK_SH);
     return made.write(made.found_);
   };
@@ -109,6 +111,17 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
 Result<> MemoFile::mark(bool spare) {
   machine_boot_ = machine_boot_for(spare);
   return write(read_memo_record(path_).value_or(MemoRecord()).memo);
+}
+
+Result<std::shared_ptr<std::uint8_t>> MemoFile::map_extra(std::size_t bytes) const {
+  constexpr off_t kOffset = 4 << 20;  // Beyond any memo. The gap takes no memory.
+  // The pages are taken now, since a store to one for which there is no room would kill the process.
+  if (fallocate(file_.get(), 0, kOffset, static_cast<off_t>(bytes)) != 0)
+    return system_failure("extend", path_.native());
+  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), kOffset);
+  if (start == MAP_FAILED) return system_failure("map", path_.native());
+  return std::shared_ptr<std::uint8_t>(static_cast<std::uint8_t*>(start),
+                                       [bytes](std::uint8_t* mapped) { munmap(mapped, bytes); });
 }
 
 Result<> MemoFile::write(std::string_view memo) const {

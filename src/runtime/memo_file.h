@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 
 #include "runtime/system/files.h"
@@ -27,6 +28,9 @@ class MemoFile {
   [[nodiscard]] bool was_abandoned() const { return abandoned_; }
   // In one step, even if the process is killed.
   Result<> write(std::string_view memo) const;
+  // Maps so many bytes of the same file, apart from the memo, for what changes too often to write. They hold
+  // what the last process left there. The mapping lasts as long as the pointer.
+  Result<std::shared_ptr<std::uint8_t>> map_extra(std::size_t bytes) const;
   // Makes it the memo of a process that was started with this mark. Only for a replica that is no member.
   Result<> mark(bool spare);
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <list>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <condition_variable>
@@ -216,7 +217,8 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
       memo_ = left;
     };
     const std::scoped_lock lock(mutex_);
-    return std::make_shared<CleanStops>(std::exchange(memo_, {}), keep, predecessor_ended_);
+    return std::make_shared<CleanStops>(std::exchange(memo_, {}), keep,
+                                        marks_.emplace_back(std::exchange(left_marks_, {})));
   }
 
   // As the last boot before kOld has left it, in good order. With habits that are joined by "+".
@@ -255,6 +257,17 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
     driver->apply({}, authority, {&kCircuit, 1});
     await(*driver, has_reports);
     return driver;
+  }
+  std::unique_ptr<SwitchDriver> claim_and_light_with_marks() {
+    left_marks_.resize(settings_.cabling.size());
+    return claim_and_light(kOld);
+  }
+  // The next boot finds what this one has left now, and not what its destructor adds.
+  void kill(std::unique_ptr<SwitchDriver>& driver) {
+    const std::string when_killed = memo();
+    left_marks_ = marks_.back();
+    driver.reset();
+    memo_ = when_killed;
   }
   void begin_move(SwitchDriver& driver) {
     const int before = mishaps_.sets_begun;
@@ -336,7 +349,9 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   Mishaps mishaps_;
   std::atomic<bool> locked_ = false;
   std::string memo_;
-  bool predecessor_ended_ = false;
+  std::list<std::vector<std::uint8_t>> marks_;  // Of each boot.
+  std::vector<std::uint8_t>
+      left_marks_;  // For the next. It has none unless a test says that the last has ended.
 };
 
 TEST_F(DriverAndDevice, ForwardsFromBeforeItSaysTunedUntilItMoves) {
@@ -685,24 +700,98 @@ TEST_F(DriverAndDevice, ALockOnTheConfigurationStopsOnlyMovesEvenOverAnOrderlyRe
 
 TEST_F(DriverAndDevice, ALockKeepsOutNoAgentWhosePredecessorWasKilledWithEverySetAnswered) {
   power_on();
-  settings_.timeout = 200ms;
-  auto earlier = claim_and_light(kOld);
-  await(*earlier, [&](const DeviceNews& /*news*/) { return !memo().empty(); });
-  const std::string when_killed = memo();
+  auto earlier = claim_and_light_with_marks();
+  await(*earlier, [&](const DeviceNews& /*news*/) { return PortMarks::read(marks_.back()).empty(); });
+  kill(earlier);
+  locked_ = true;
+  EXPECT_FALSE(waits(*claim(kNew)));
+}
+
+TEST_F(DriverAndDevice, ALockKeepsOutAnAgentWhosePredecessorWasKilledWithASetUnderWay) {
+  power_on();
+  auto earlier = claim_and_light_with_marks();
   mishaps_.sets_hang = true;
-  earlier->apply({}, kOld, std::array{PortSetting{TorId(2), TorId(3)}});
-  EXPECT_EQ(memo(), "") << "a Set is under way";
-  earlier.reset();
-  memo_ = when_killed;
-  predecessor_ended_ = locked_ = true;
-  const auto driver = claim(kNew);
-  EXPECT_THAT(*await(*driver, has_contents).contents, ElementsAre(kCircuit));
+  begin_move(*earlier);
+  kill(earlier);
+  locked_ = true;
+  EXPECT_THAT(await(*claim(kNew), has_settled).trouble, testing::HasSubstr("holds the configuration"));
+}
+
+// Its Set would move 0>1 to 0>2. It lands late, or never.
+class KilledInAMove : public DriverAndDevice {
+ protected:
+  static constexpr PortSetting kBystander{TorId(4), TorId(5)};
+
+  std::unique_ptr<SwitchDriver> restart() {
+    power_on();
+    auto earlier = claim_and_light_with_marks();
+    expect_to_light(*earlier, kBystander);
+    await(*earlier, [&](const DeviceNews& /*news*/) { return PortMarks::read(marks_.back()).empty(); });
+    mishaps_.sets_hang = true;
+    begin_move(*earlier);
+    kill(earlier);
+    mishaps_.sets_hang = false;
+    auto driver = claim(kNew);
+    const DeviceNews first = await(*driver, has_contents);
+    EXPECT_THAT(*first.contents, ElementsAre(kCircuit, kBystander));
+    EXPECT_THAT(*first.failed, ElementsAre(SwitchPort{kCircuit.src, false}, SwitchPort{kCircuit.dst, true},
+                                           SwitchPort{kMoved.dst, true}));
+    return driver;
+  }
+  static void await_thaw(SwitchDriver& driver) {
+    await(driver, [](const DeviceNews& news) {
+      EXPECT_FALSE(news.lost) << news.trouble;
+      return news.failed && news.failed->empty();
+    });
+  }
+};
+
+TEST_F(KilledInAMove, OnlyThePortsOfItsSetWait) {
+  settings_.timeout = 1h;
+  auto driver = restart();
+  expect_to_light(*driver, {TorId(6), TorId(7)}, kNew);
+  driver->apply({}, kNew, std::array{PortSetting{kCircuit.src, kNoTor}, PortSetting{TorId(3), kMoved.dst}});
+  forwarded();
+  expect_to_light(*driver, {kBystander.src, TorId(0)}, kNew);
+  for (const Path path : forwarded()) EXPECT_EQ(path.a, kBystander.src);
+
+  // The wait outlasts a second end, of either kind.
+  EXPECT_THAT(PortMarks::read(marks_.back()), testing::Contains(SwitchPort{kMoved.dst, true}));
+  driver.reset();
+  EXPECT_EQ(memo(), "");
+}
+
+TEST_F(KilledInAMove, ACircuitThatItsSetNeverMovedIsUsedAgainWithoutGoingDark) {
+  settings_.timeout = 1s;
+  const auto driver = restart();
+  forwarded();
+  await_thaw(*driver);
+  expect_to_light(*driver, kCircuit, kNew);
+  EXPECT_TRUE(forwarded_empty());
+}
+
+TEST_F(KilledInAMove, WhatItsSetDoesLateIsUndoneAndCostsNoContact) {
+  settings_.timeout = 3s;
+  const auto driver = restart();
+  meddle({.disconnect = {{kCircuit.src, Peer{kCircuit.dst}}}, .connect = {{kMoved.src, kMoved.dst}}});
+  await_thaw(*driver);
+  expect_to_light(*driver, {TorId(3), kMoved.dst}, kNew);
+  expect_to_light(*driver, kCircuit, kNew);
+  EXPECT_EQ(forwarded().back(), (Path{kCircuit.src, kCircuit.dst}));
+}
+
+TEST_F(DriverAndDevice, TheMarksOfAKilledAgentMeanNothingOnceThePortsHaveOtherNames) {
+  power_on();
+  auto earlier = claim_and_light_with_marks();
+  kill(earlier);
+  std::swap(settings_.cabling[TorId(4)], settings_.cabling[TorId(5)]);
+  EXPECT_TRUE(waits(*claim(kNew)));
 }
 
 TEST_F(DriverAndDevice, ALockKeepsOutAnAgentWhosePredecessorMayStillRun) {
   power_on();
-  const auto earlier = claim_and_light(kOld);
-  await(*earlier, [&](const DeviceNews& /*news*/) { return !memo().empty(); });
+  const auto earlier = claim_and_light_with_marks();
+  await(*earlier, [&](const DeviceNews& /*news*/) { return PortMarks::read(marks_.back()).empty(); });
   locked_ = true;
   const DeviceNews news = await(*claim(kNew), has_settled);
   EXPECT_THAT(news.trouble, testing::HasSubstr("holds the configuration"));

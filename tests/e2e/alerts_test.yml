@@ -22,6 +22,7 @@ tests:
       - {series: 'heliostat_controller_settings_checksum{job="h", instance="controller:1"}', values: 7x12 8x27 9x40}
       - {series: 'heliostat_switch_stuck_ports{job="h", instance="switch:48"}', values: 0x40 1x40}
       - {series: 'heliostat_switch_device_reachable{job="h", instance="switch:48"}', values: 1x40 0x40}
+      - {series: 'heliostat_switch_device_slow{job="h", instance="switch:48", device="0"}', values: 0x60 1x4 0x15}
       - {series: 'heliostat_switch_failed_ports{job="h", instance="switch:48"}', values: 0x40 1x40}
       - {series: 'heliostat_switch_bad_ports{job="h", instance="switch:48", port="input 1 of device 0"}', values: _x41 1x40}
       - {series: 'heliostat_dark_link_packets_total{job="h", instance="switch:48"}', values: 0x40 1x40}
@@ -52,6 +53,7 @@ tests:
           - {labels: '{alertname="HeliostatStaleDemand"}', value: 1}
           - {labels: '{alertname="HeliostatStuckPorts"}', value: 1}
           - {labels: '{alertname="HeliostatDeviceLost"}', value: 1}
+          - {labels: '{alertname="HeliostatSlowDevice"}', value: 1}
           - {labels: '{alertname="HeliostatFailedPorts"}', value: 1}
           - {labels: '{alertname="HeliostatBadPort"}', value: 1}
           - {labels: '{alertname="HeliostatSlowRetargets"}', value: 1}

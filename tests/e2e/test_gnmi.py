@@ -95,7 +95,8 @@ def test_an_agent_that_is_told_to_stop_leaves_its_successor_nothing_to_wait_for(
     rig.start(AGENT)
     wait_until(lambda: rig.metric(AGENT, "switch_lit_circuits") == len(PAIRS))
 
-    restart_agent(rig)
+    rig.cut_power(AGENT)
+    rig.start(AGENT)
     wait_until(lambda: "waits 600000 ms" in capfd.readouterr().err)
 
 

@@ -101,6 +101,17 @@ def test_a_run_serves_each_device_and_faults_reach_them(heliostat, tmp_path, key
     assert log.count("its gNMI server has restarted") == 1
 
 
+def test_an_agent_that_is_killed_in_its_first_boot_leaves_no_device_to_wait_for(heliostat, tmp_path):
+    write_cabled_inputs(tmp_path, 2)
+    (tmp_path / "faults.toml").write_text("".join(
+        f'[[fault]]\nat_ms = {at_ms}\naction = "{action}"\ntarget = "{AGENT}"\n'
+        for at_ms, action in [(300, "kill"), (400, "restart")]))
+    heliostat("run", "--gnmi", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    kept_promises(tmp_path / "r")
+    log = (tmp_path / "r" / "nodes.log").read_text()
+    assert log.count("for any earlier Set") == 8  # Once for each device, at the start.
+
+
 def test_devices_that_share_a_process_fail_alone_and_hold_up_no_other_fault(binary, tmp_path):
     """Device 0 is frozen when it and device 1 lose power. Device 2 stays frozen, and device 3 is left alone."""
     def answer_of(device):

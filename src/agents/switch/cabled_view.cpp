@@ -245,6 +245,16 @@ void CabledView::list_losses(SwitchStatus& status) const {
   status.failed_fibres = failed_fibres_;
 }
 
+std::vector<MovePace> CabledView::paces(Time now) const {
+  std::vector<MovePace> all;
+  for (const auto& device : devices_) all.push_back(device->view.paces(now).front());
+  return all;
+}
+
+bool CabledView::has_slow_moves() const {
+  return std::ranges::any_of(devices_, [](const auto& device) { return device->view.has_slow_moves(); });
+}
+
 void CabledView::list_troubles(Time now, Record& record) const {
   for (const auto& device : devices_) device->view.list_troubles(now, record);
 }

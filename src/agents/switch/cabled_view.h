@@ -42,6 +42,8 @@ class CabledView final : public SpineView {
   [[nodiscard]] Time silent_since() const override;
   [[nodiscard]] const std::vector<SwitchPort>& failed() const override { return failed_; }
   void list_losses(SwitchStatus& status) const override;
+  [[nodiscard]] std::vector<MovePace> paces(Time now) const override;
+  [[nodiscard]] bool has_slow_moves() const override;
   bool take_failures_changed() override { return std::exchange(failures_changed_, false); }
   void list_troubles(Time now, Record& record) const override;
   void note_loss(Time now, TorId src) override;

@@ -19,6 +19,7 @@ void DeviceView::connect(TorId src, TorId dst, bool blocked) {
   if (const TorId rival = matching_.src_of(dst); rival != kNoTor) disconnect(rival);
   matching_.connect(src, dst);
   ports_[src].blocked = blocked;
+  timer_.turning(src);
   send(src);
 }
 
@@ -76,6 +77,7 @@ bool DeviceView::flush(Time now, Authority authority) {
     return claims;
   }
   if (!spines_.overlapping_moves && in_contact_) start_moves(now);
+  timer_.sent(now, batch_);
   driver_.apply(now, authority, batch_);
   end_batch();
   return true;
@@ -106,6 +108,7 @@ void DeviceView::lose_contact() {
   in_contact_ = false;
   end_batch();
   under_way_.clear();
+  timer_.forget();
   for (const TorId src : ports_.ids()) darken(src);
 }
 
@@ -130,12 +133,15 @@ void DeviceView::poll(Time now) {
   for_each_ahead<kPortsAhead>(
       news_.ports, [&](PortReport report) { prefetch(report.src); },
       [&](PortReport report) {
-        if (!ports_[report.src].unsent) take_report(now, report);
+        if (ports_[report.src].unsent) return;
+        timer_.take_report(std::min(now, poll_due_), report);  // If we are late, the device is not to blame.
+        take_report(now, report);
       });
   news_.ports.clear();
   find_cleared();
+  failures_changed_ |= std::exchange(slow_, timer_.slow(now)) != timer_.slow(now);
   locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
-  poll_due_ = std::min({next, watch_for_life(now), flaps_.next_review(),
+  poll_due_ = std::min({next, watch_for_life(now), flaps_.next_review(), slow_ ? timer_.slow_until() : kNever,
                         locking_.next([](Time /*at*/, TorId /*src*/) { return true; })});
 }
 
@@ -198,10 +204,15 @@ void DeviceView::list_troubles(Time now, Record& record) const {
   const auto silence = [&] {
     return fmt::format("has not answered for {:.1f} s", in_ms(now - silent_since()) / 1000);
   };
+  const auto slowness = [&] {
+    return fmt::format("takes {:.0f} ms a move, where the fabric file says {:g}",
+                       in_ms(*timer_.pace(now).usual), in_ms(spines_.reconfiguration + spines_.move_jitter));
+  };
   if (quiet(now)) record.has_slow_device = true;
   if (cabled_ == nullptr) {
     if (!news_.trouble.empty()) record.faults.push_back("it " + news_.trouble);
     if (quiet(now)) record.faults.push_back("its device " + silence());
+    if (timer_.slow(now)) record.faults.push_back("its device " + slowness());
     return;
   }
   const auto add = [&, id = cabled_->id](const std::string& clause) {
@@ -213,6 +224,7 @@ void DeviceView::list_troubles(Time now, Record& record) const {
     add(" does not answer");
   }
   if (quiet(now)) add(" " + silence());
+  if (timer_.slow(now)) add(" " + slowness());
 }
 
 void DeviceView::note_loss(Time now, TorId src) {

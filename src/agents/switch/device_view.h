@@ -52,6 +52,8 @@ class DeviceView final : public SpineView {
   [[nodiscard]] bool quiet(Time now) const { return silent_since() <= now - fabric_.control.quiet_after; }
   [[nodiscard]] const std::vector<SwitchPort>& failed() const override { return failed_; }
   void list_losses(SwitchStatus& /*status*/) const override {}
+  [[nodiscard]] std::vector<MovePace> paces(Time now) const override { return {timer_.pace(now)}; }
+  [[nodiscard]] bool has_slow_moves() const override { return slow_; }
   bool take_failures_changed() override { return std::exchange(failures_changed_, false); }
   void list_troubles(Time now, Record& record) const override;
   void note_loss(Time now, TorId src) override;
@@ -93,6 +95,7 @@ class DeviceView final : public SpineView {
   FlapWatch flaps_{fabric_.control.lease};
   std::vector<SwitchPort> failed_;  // Or set aside.
   PortTimers locking_;
+  MoveTimer timer_{fabric_};
   std::vector<TorId> clearing_;
   std::vector<TorId> said_clearing_;  // The driver's list, as find_cleared() last saw it.
   std::vector<TorId> cleared_;
@@ -106,6 +109,7 @@ class DeviceView final : public SpineView {
   bool in_contact_ = false;
   bool unheard_ = false;  // For `quiet_after`, so it may have lost its power and its light.
   bool adopted_ = false;
+  bool slow_ = false;  // As of the last poll.
   bool sent_since_poll_ = false;
   bool failures_changed_ = false;
   std::uint64_t repeated_moves_ = 0;

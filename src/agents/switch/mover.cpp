@@ -431,6 +431,7 @@ void Mover::take_news(Time now, SwitchStatus& status) {
       std::ranges::none_of(ports_, [](const Port& port) { return port.grant != Grant::kNone; });
   status.settled = unsettled_.empty() ? status.applied.epoch : Epoch(unsettled_.begin()->first.value - 1);
   status.moving = moving_;
+  status.moves_slowly = device_.has_slow_moves();
   status.rested = rests_.number();
   status.rest_lapsed = rests_.lapsed();
   status.lit = std::exchange(lit_, {});
@@ -455,6 +456,24 @@ void Mover::read_optics(Time now, OpticsView& view) const {
   }
 }
 
+void Mover::measure_paces(Time now, std::vector<Metric>& metrics) const {
+  const std::vector<MovePace> paces = device_.paces(now);
+  const auto device = [&](std::size_t place) { return fmt::to_string(site_.cabling.devices(spine_)[place]); };
+  for (std::size_t place = 0; place < paces.size(); ++place) {
+    if (!paces[place].usual) continue;
+    metrics.push_back(Metric::gauge("switch_move_seconds", "The median of a device's last timed moves",
+                                    in_ms(*paces[place].usual) / 1000)
+                          .with("device", device(place)));
+  }
+  for (std::size_t place = 0; place < paces.size(); ++place) {
+    metrics.push_back(
+        Metric::gauge("switch_device_slow",
+                      "1 while a device's moves take three times as long as the fabric file says",
+                      paces[place].slow)
+            .with("device", device(place)));
+  }
+}
+
 void Mover::measure(Time now, std::vector<Metric>& metrics) const {
   prepared_.measure(metrics);
   const auto lit = std::ranges::count_if(target_.tors(), [&](TorId src) { return carries(now, src); });
@@ -475,6 +494,7 @@ void Mover::measure(Time now, std::vector<Metric>& metrics) const {
   };
   metrics.push_back(bad(0));  // So that a sum over the ports has a value when there are none.
   for (const BadPort& port : bad_ports()) metrics.push_back(bad(1).with("port", port.name));
+  measure_paces(now, metrics);
   SwitchStatus losses;
   device_.list_losses(losses);
   std::size_t failed_fibres = 0;

@@ -133,6 +133,7 @@ class Mover : public SessionListener {
   void step_claimants(TorId dst);
   Time find_stuck(Time now);
   void note_stuck_behind(TorId holder);
+  void measure_paces(Time now, std::vector<Metric>& metrics) const;
 
   const Site& site_;
   SpineId spine_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "agents/switch/move_timer.h"
 #include "agents/switch/switch_driver.h"
 #include "base/work_list.h"
 #include "fabric/matching.h"
@@ -71,9 +72,12 @@ class SpineView {
   [[nodiscard]] virtual const std::vector<SwitchPort>& failed() const = 0;
   // Sets `lost_devices` and `failed_fibres`.
   virtual void list_losses(SwitchStatus& status) const = 0;
-  // Whether any of those three lists has changed since the last call.
+  // One for each device, in the order of Cabling::devices().
+  [[nodiscard]] virtual std::vector<MovePace> paces(Time now) const = 0;
+  [[nodiscard]] virtual bool has_slow_moves() const = 0;
+  // Whether any of those three lists, or has_slow_moves(), has changed since the last call.
   virtual bool take_failures_changed() = 0;
-  // Adds a clause for each device that does not answer, with the cause if it is known. Also sets
+  // Adds a clause for each device that does not answer, with the cause if it is known, or is slow. Also sets
   // `has_slow_device`.
   virtual void list_troubles(Time now, Record& record) const = 0;
   // The sender's circuit is lit, and loses packets. Any port on it may be the cause.

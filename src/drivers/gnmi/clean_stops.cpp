@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "protocol/generation.h"
@@ -20,7 +21,23 @@ std::string own_lines(const std::string& address, const Authority& authority) {
                      admission_prefix(address), authority.admitted.value);
 }
 
+// The marks' offset follows it.
+std::string marks_prefix(const DeviceSettings& device) {
+  std::string names;
+  for (const Cable& cable : device.cabling) names.append(cable.a).append("\n").append(cable.b).append("\n");
+  return fmt::format("marks {} {} ", device.address, std::hash<std::string>()(names));
+}
+
 }  // namespace
+
+CleanStops::CleanStops(std::string found, std::function<void(const std::string&)> keep,
+                       std::span<std::uint8_t> marks)
+    : found_('\n' + std::move(found)),
+      found_marks_(marks.begin(), marks.end()),
+      keep_(std::move(keep)),
+      marks_(marks) {
+  std::ranges::fill(marks, 0);
+}
 
 Epoch CleanStops::predecessors_admission(const std::string& address) const {
   const std::string prefix = '\n' + admission_prefix(address);
@@ -38,24 +55,47 @@ bool CleanStops::left_by_predecessor(const std::string& address, const Authority
 void CleanStops::leave(const std::string& address, const Authority& authority) {
   const std::scoped_lock lock(mutex_);
   left_ += own_lines(address, authority);
-  idle_.erase(address);
+  vouched_.erase(address);
   write_locked();
 }
 
-bool CleanStops::predecessor_died_idle(const std::string& address, const Authority& authority) const {
-  return ended_ && authority.earlier_boot != Incarnation() &&
-         found_.contains("\nidle " + stop_line(authority.earlier_boot, authority.token, address));
+std::optional<std::vector<SwitchPort>> CleanStops::marked_by_predecessor(const DeviceSettings& device,
+                                                                         const Authority& authority) const {
+  const std::string prefix = '\n' + marks_prefix(device);
+  const std::size_t at = found_.find(prefix);
+  if (authority.earlier_boot == Incarnation() || at == std::string::npos ||
+      !found_.contains("\nmarking " + stop_line(authority.earlier_boot, authority.token, device.address)))
+    return std::nullopt;
+  std::size_t offset = found_marks_.size();
+  std::from_chars(found_.data() + at + prefix.size(), found_.data() + found_.size(), offset);
+  if (offset + device.cabling.size() > found_marks_.size()) return std::nullopt;
+  return PortMarks::read(std::span(found_marks_).subspan(offset, device.cabling.size()));
 }
 
-void CleanStops::set_idle(const std::string& address, const Authority& authority, bool idle) {
+PortMarks CleanStops::make_marks(const DeviceSettings& device) {
   const std::scoped_lock lock(mutex_);
-  if (idle) idle_[address] = "idle " + own_lines(address, authority);
-  if (idle || idle_.erase(address) > 0) write_locked();
+  if (marks_used_ + device.cabling.size() > marks_.size()) return {};
+  const std::size_t offset = std::exchange(marks_used_, marks_used_ + device.cabling.size());
+  return {marks_.subspan(offset, device.cabling.size()), offset};
+}
+
+void CleanStops::vouch_for_marks(const DeviceSettings& device, const Authority& authority,
+                                 const PortMarks& marks) {
+  if (!marks.kept()) return;
+  const std::scoped_lock lock(mutex_);
+  vouched_[device.address] = fmt::format("marking {}{}{}\n", own_lines(device.address, authority),
+                                         marks_prefix(device), marks.offset());
+  write_locked();
+}
+
+void CleanStops::withdraw_marks(const std::string& address) {
+  const std::scoped_lock lock(mutex_);
+  if (vouched_.erase(address) > 0) write_locked();
 }
 
 void CleanStops::write_locked() {
   std::string text = left_;
-  for (const auto& [address, line] : idle_) text += line;
+  for (const auto& [address, line] : vouched_) text += line;
   keep_(text);
 }
 

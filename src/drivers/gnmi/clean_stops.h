@@ -6,6 +6,8 @@
 #include <string>
 
 #include "agents/switch/switch_driver.h"
+#include "drivers/gnmi/devices_file.h"
+#include "drivers/gnmi/port_marks.h"
 
 namespace heliostat {
 
@@ -14,18 +16,23 @@ namespace heliostat {
 // Otherwise some other boot may have driven the device in between. Any thread may call it.
 class CleanStops {
  public:
-  // `found` is what `keep` was last given on this machine, or empty. `ended` is whether whoever gave it has
-  // ended.
-  CleanStops(std::string found, std::function<void(const std::string&)> keep, bool ended = false)
-      : found_('\n' + std::move(found)), ended_(ended), keep_(std::move(keep)) {}
+  // `found` is what `keep` was last given on this machine, or empty. `marks` is memory that the last boot had
+  // too, and that lasts as long as `keep`. It must be empty unless that boot has ended.
+  CleanStops(std::string found, std::function<void(const std::string&)> keep,
+             std::span<std::uint8_t> marks = {});
 
   [[nodiscard]] bool left_by_predecessor(const std::string& address, const Authority& authority) const;
   void leave(const std::string& address, const Authority& authority);
 
-  // The same for a boot that is killed. Its successor then has nobody to shut out, and so can use a device
-  // whose configuration is locked. The mark must be taken back before a Set is sent.
-  [[nodiscard]] bool predecessor_died_idle(const std::string& address, const Authority& authority) const;
-  void set_idle(const std::string& address, const Authority& authority, bool idle);
+  // A boot that is killed leaves the ports that its Sets may still change, so that only those need wait. If
+  // it leaves none, its successor has nobody to shut out, and can use a device whose configuration is locked.
+  // Empty if the predecessor has left no such record, or gave the ports other names.
+  [[nodiscard]] std::optional<std::vector<SwitchPort>> marked_by_predecessor(
+      const DeviceSettings& device, const Authority& authority) const;
+  PortMarks make_marks(const DeviceSettings& device);
+  // From now until withdraw_marks(), no Set of any boot can change a port of the device that is not marked.
+  void vouch_for_marks(const DeviceSettings& device, const Authority& authority, const PortMarks& marks);
+  void withdraw_marks(const std::string& address);
 
   // That of the boot which left either mark. It is 0 if the mark is from 0.7.0 or earlier.
   [[nodiscard]] Epoch predecessors_admission(const std::string& address) const;
@@ -34,11 +41,13 @@ class CleanStops {
   void write_locked();
 
   const std::string found_;
-  const bool ended_;
+  const std::vector<std::uint8_t> found_marks_;
   const std::function<void(const std::string&)> keep_;
   std::mutex mutex_;
   std::string left_;
-  std::map<std::string, std::string> idle_;  // By address.
+  std::span<std::uint8_t> marks_;
+  std::size_t marks_used_ = 0;
+  std::map<std::string, std::string> vouched_;  // By address.
 };
 
 }  // namespace heliostat

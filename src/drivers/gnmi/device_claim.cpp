@@ -57,12 +57,18 @@ Result<> DeviceClaim::take(GnmiTarget& target, const GnmiScope& scope, ElectionI
   waiting(lands_by_ - now);
   if (!pause(stop, lands_by_ - now)) return failed("stopped");
 
-  // Only a Set that writes waits for one that holds the device's write lock. This guards against a Set that
-  // has outlived the timeout, so any answer will do, unless it says that another agent has come meanwhile.
-  GnmiSet barrier = codec_.write_nothing();
-  if (arbitrates_) barrier.election = id;
   const Time sent_at = clock_now();
-  const GnmiResult<GnmiTime> passed = send(std::move(barrier));
+  return take_barrier_answer(sent_at, send(barrier(id)));
+}
+
+GnmiSet DeviceClaim::barrier(ElectionId id) const {
+  GnmiSet set = codec_.write_nothing();
+  if (arbitrates_) set.election = id;
+  return set;
+}
+
+// Any answer will do, unless it says that another agent has come meanwhile.
+Result<> DeviceClaim::take_barrier_answer(Time sent_at, const GnmiResult<GnmiTime>& passed) {
   if (denies(passed)) {
     alone_ = false;
     return failed("{}", explain(passed.error()));

@@ -22,7 +22,8 @@ class DeviceClaim {
   // The arguments outlive this.
   DeviceClaim(const OcsCodec& codec, const DeviceSettings& device) : codec_(codec), device_(device) {}
 
-  // The boot before this one has stopped with every Set answered. Its ids were within `earlier`.
+  // The boot before this one has ended, with no Set that need hold up the whole device. Its ids were within
+  // `earlier`.
   void inherit(Time now, IdRange earlier);
   // Once this has succeeded, no earlier Set will land. `waiting` is called before any wait.
   Result<> take(GnmiTarget& target, const GnmiScope& scope, ElectionId id, const std::stop_token& stop,
@@ -36,6 +37,11 @@ class DeviceClaim {
   [[nodiscard]] GnmiSet request() const {
     return takes_empty_sets_ ? codec_.write({}) : codec_.write_nothing();
   }
+
+  // Only a Set that writes waits for one that holds the device's write lock. This one ends a wait, and guards
+  // against a Set that has outlived the timeout.
+  [[nodiscard]] GnmiSet barrier(ElectionId id) const;
+  Result<> take_barrier_answer(Time sent_at, const GnmiResult<GnmiTime>& passed);
 
   // A Set that shows whether the device still obeys an id. It names a module that no device has, so it is
   // refused either way, but only a deposed agent is refused for its id. SONiC may save its configuration

@@ -80,7 +80,8 @@ class GnmiDriver final : public SwitchDriver {
     });
     keeper_.request_stop();
     keeper_.join();
-    if (claim_.at_rest(clock_now()) && !claim_.may_have_a_rival()) stops_->leave(device_.address, authority_);
+    if (claim_.at_rest(clock_now()) && !claim_.may_have_a_rival() && inherited_.empty())
+      stops_->leave(device_.address, authority_);
   }
 
   void apply(Time /*now*/, Authority authority, std::span<const PortSetting> batch) override {
@@ -142,9 +143,11 @@ class GnmiDriver final : public SwitchDriver {
     const Authority predecessor{stops_->predecessors_admission(device_.address), authority_.token};
     const DeviceClaim::IdRange earlier{rank(predecessor, 0), rank(predecessor, UINT32_MAX)};
     if (stops_->left_by_predecessor(device_.address, authority_)) claim_.inherit(clock_now(), earlier);
-    if (stops_->predecessor_died_idle(device_.address, authority_)) {
+    if (auto marked = stops_->marked_by_predecessor(device_, authority_)) {
       claim_.inherit(clock_now(), earlier);
-      claim_.note_set(clock_now(), clock_now() + device_.timeout);
+      inherited_ = *std::move(marked);
+      if (!inherited_.empty())
+        claim_.lose_touch();  // A Set may still be on its way, and only a claim stops it.
     }
     for (Duration backoff = kRetryPause; !stop.stop_requested();) {
       contact_ = {};
@@ -208,6 +211,7 @@ class GnmiDriver final : public SwitchDriver {
     return claim_.take(target, scope, id, contact_.get_token(), [&](Duration span) {
       const Lock noting(mutex_);
       trouble_.clear();
+      inherited_.clear();  // This wait covers them.
       note(fmt::format("waits {} ms for any earlier Set to land on the device at {}", span / 1ms,
                        device_.address));
     });
@@ -276,12 +280,43 @@ class GnmiDriver final : public SwitchDriver {
     wording_.begin(scope);
     trouble_.clear();
     session_ = std::make_unique<OcsSession>(settings_, config, state, std::exchange(first_set_, SIZE_MAX));
+    take_over_marks();
     audit_ = StateAudit(state.size(), settings_.patience, device_.numbering);
     if (feed.samples) set_sample_period(feed.samples->period());
     note(fmt::format(
         "is in contact with the device at {}{}", device_.address,
         claim_.arbitrates() ? "" : ", which takes no election id, and so cannot shut out an earlier agent"));
     keeper_wakes_.notify_one();
+  }
+
+  void take_over_marks() {
+    for (const SwitchPort port : inherited_) marks_.mark(port);
+    session_->freeze(inherited_);
+    vouched_as_ = authority_;
+    stops_->vouch_for_marks(device_, authority_, marks_);
+    thaw_at_ = inherited_.empty() ? kNever : session_began_ + device_.timeout;
+    if (inherited_.empty()) return;
+    note(fmt::format("leaves {} ports of the device at {} alone for {} ms, as an earlier Set may change them",
+                     inherited_.size(), device_.address, device_.timeout / 1ms));
+    inherited_.clear();
+  }
+
+  // As at the end of a claim's wait.
+  Result<> thaw(Lock& lock) {
+    const ElectionId id = rank(claimed_, contacts_);
+    GnmiSet barrier = claim_.barrier(id);
+    barrier.scope = wording_.scope();
+    const Time sent_at = clock_now();
+    GnmiResult<GnmiTime> answer;
+    unlocked(lock, [&, &target = *target_] {
+      answer = target.set(barrier, {device_.timeout, contact_.get_token()});
+    });
+    if (!session_) return {};
+    if (id != rank(claimed_, contacts_)) return {};  // A later id of our own may have outranked it.
+    HELIO_TRY(claim_.take_barrier_answer(sent_at, answer));
+    thaw_at_ = kNever;
+    session_->thaw_from(clock_now());
+    return {};
   }
 
   Result<> listen(const GnmiResult<GnmiNotification>& notification, std::optional<SampleWatch>& samples) {
@@ -332,7 +367,7 @@ class GnmiDriver final : public SwitchDriver {
     const bool moves = !changes.empty();
     session_->set_sent(now);
     if (moves) claim_.note_set(now, now);
-    if (moves) stops_->set_idle(device_.address, authority_, false);
+    session_->visit_ports_of_set([&](SwitchPort port) { marks_.mark(port); });
     sets_unfinished_ += 2;  // Its start and its answer, in either order.
     starting_set_ = true;
     const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet,
@@ -361,7 +396,7 @@ class GnmiDriver final : public SwitchDriver {
     if (!done && moves) take_failure(now, contents, done.error());
     if (!done && is_outranked(done.error())) end_contact(failed("{}", explain(done.error())).error());
     if (session_) session_->set_done(now);
-    if (!done) note_if_idle();
+    clear_marks_if_at_rest(now);
     follow_up(lock);
     finish_set();
   }
@@ -377,11 +412,10 @@ class GnmiDriver final : public SwitchDriver {
     keeper_wakes_.notify_one();
   }
 
-  // Not after each Set that succeeds, as the next may follow within microseconds.
-  void note_if_idle() {
+  void clear_marks_if_at_rest(Time now) {
     if (session_ && session_->set_sent_at() == kNever && session_->rests_until() == kLongAgo &&
-        claim_.at_rest(clock_now()))
-      stops_->set_idle(device_.address, authority_, true);
+        !session_->has_frozen_ports() && claim_.at_rest(now))
+      marks_.clear();
   }
 
   void finish_set() {
@@ -491,11 +525,13 @@ class GnmiDriver final : public SwitchDriver {
     };
     while (session_ && !contact_.stop_requested()) {
       const Time now = clock_now();
-      if (now >= round_at) {
+      if (now >= thaw_at_) {
+        HELIO_TRY(thaw(lock));
+      } else if (now >= round_at) {
         HELIO_TRY(audit(reader, lock));
         round_at = clock_now() + kProbePeriod;
       } else if (const Time due = config_due(); now < due) {
-        keeper_wakes_.wait_for(lock, contact_.get_token(), std::min(round_at, due) - now,
+        keeper_wakes_.wait_for(lock, contact_.get_token(), std::min({round_at, due, thaw_at_}) - now,
                                [&] { return config_due() < due; });
       } else if (!HELIO_TRY(read_config(reader, lock))) {
         config_from = clock_now() + kProbePeriod;
@@ -507,7 +543,9 @@ class GnmiDriver final : public SwitchDriver {
 
   Result<> audit(DeviceReader& reader, Lock& lock) {
     session_->end_refusals(clock_now());
-    note_if_idle();
+    clear_marks_if_at_rest(clock_now());
+    if (std::exchange(vouched_as_, authority_) != authority_)
+      stops_->vouch_for_marks(device_, authority_, marks_);
     claim_wanted_ = !claim_.holds(rank(authority_, contacts_));
     if (!HELIO_TRY(audit_.begin_round())) return {};
     GnmiResult<DeviceState> state;
@@ -557,11 +595,12 @@ class GnmiDriver final : public SwitchDriver {
     if (session_) {
       lost_ = true;
       claim_.note_set(kLongAgo, session_->rests_until());
+      if (session_->has_frozen_ports()) claim_.note_set(kLongAgo, clock_now() + device_.timeout);
       // The Set may have been too large, or taken too long, to succeed at all.
       if (session_->ports_in_set() > 0) first_set_ = (session_->ports_in_set() + 1) / 2;
     }
     session_.reset();
-    stops_->set_idle(device_.address, authority_, false);  // Another agent may have the device now.
+    stops_->withdraw_marks(device_.address);  // Another agent may have the device now.
     if (!contact_.request_stop()) return;
     trouble_ = fmt::format("has no contact with the device at {}: {}", device_.address, reason.message);
     note(trouble_);
@@ -590,6 +629,11 @@ class GnmiDriver final : public SwitchDriver {
   std::condition_variable_any keeper_wakes_;
   Authority authority_;
   Authority claimed_;
+  Authority vouched_as_;
+  PortMarks marks_ = stops_->make_marks(device_);
+  std::vector<SwitchPort>
+      inherited_;  // The marks of a killed predecessor, until a session or a wait has them.
+  Time thaw_at_ = kNever;
   std::optional<std::uint64_t> identity_ = DeviceIdentity::kUnread;
   std::optional<DeviceId> twin_;
   std::uint32_t contacts_ = 0;

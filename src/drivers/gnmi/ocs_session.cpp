@@ -29,24 +29,30 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
   settings_.outputs_show_light |=
       std::ranges::count(state_, PortStatus::kTuned, &PortState::receive_status) > 0;
   for (const TorId src : ports_.ids()) {
+    fed_by_[src] = config[src].fed_by;
+    outputs_[src].blocked = config[src].output_blocked;
+    const bool tuned = adopt(src, config);
     Port& port = ports_[src];
-    port.config = config[src];
-    fed_by_[src] = std::exchange(port.config.fed_by, {});
-    outputs_[src].blocked = std::exchange(port.config.output_blocked, false);
-    port.shown = state_[src].peer == port.config.peer;
-    const TorId dst = port.config.peer.tor;
-    const bool says_tuned = state_[src].status == PortStatus::kTuned;
-    const bool loops_back = dst == src && settings_.numbering.by_tor;
-    const bool tuned = port.shown && says_tuned && port.open() && dst != kNoTor && !loops_back &&
-                       output_lit(src) && !config[dst].output_blocked;
-    if (port.open()) port.light = Light::kAsked;
-    if (state_[src].status == PortStatus::kTuning) port.light = Light::kTuning;
-    if (says_tuned) port.light = Light::kOn;
-    if (tuned) port.progress = Progress::kTuned;
-    if (tuned) port.config.blocked = false;
-    if (dst != kNoTor) sender_to_[dst] = src;
-    if (!port.config.peer.none()) port.wanted = contents_->emplace_back(src, dst, !tuned);
+    if (!port.config.peer.none()) port.wanted = contents_->emplace_back(src, port.config.peer.tor, !tuned);
   }
+}
+
+bool OcsSession::adopt(TorId src, const DeviceConfig& config) {
+  Port& port = ports_[src];
+  port.config = {.peer = config[src].peer, .blocked = config[src].blocked, .path = config[src].path};
+  port.shown = state_[src].peer == port.config.peer;
+  const TorId dst = port.config.peer.tor;
+  const bool says_tuned = state_[src].status == PortStatus::kTuned;
+  const bool loops_back = dst == src && settings_.numbering.by_tor;
+  const bool tuned = port.shown && says_tuned && port.open() && dst != kNoTor && !loops_back &&
+                     output_lit(src) && !config[dst].output_blocked;
+  if (port.open()) port.light = Light::kAsked;
+  if (state_[src].status == PortStatus::kTuning) port.light = Light::kTuning;
+  if (says_tuned) port.light = Light::kOn;
+  if (tuned) port.progress = Progress::kTuned;
+  if (tuned) port.config.blocked = false;
+  if (dst != kNoTor) sender_to_[dst] = src;
+  return tuned;
 }
 
 // An entry of `ports_` lies in two lines.
@@ -202,6 +208,13 @@ void OcsSession::apply(std::span<const PortSetting> batch) {
   if (contents_) return;
   for (const PortSetting& setting : batch) prefetch(setting.src);
   for (const PortSetting& setting : batch) {
+    if (Port& port = ports_[setting.src]; std::exchange(port.stays, false) &&
+                                          port.progress == Progress::kTuned &&
+                                          setting == PortSetting{setting.src, port.config.peer.tor}) {
+      port.wanted = setting;
+      report(setting.src, Progress::kTuned);
+      continue;
+    }
     ports_[setting.src].wanted =
         setting.blocked && !settings_.can_block ? PortSetting{setting.src, kNoTor} : setting;
     ports_[setting.src].reportable = false;

@@ -83,6 +83,12 @@ class OcsSession {
   // Gives the ports that were refused some time ago another try. take() does that too.
   void end_refusals(Time now);
 
+  // A Set of an earlier boot may still change these ports. Call it before anything else.
+  void freeze(std::span<const SwitchPort> ports);
+  // That Set can land no more. The ports are used again after the next reading of the configuration.
+  void thaw_from(Time now);
+  [[nodiscard]] bool has_frozen_ports() const { return !frozen_.empty(); }
+
   // These two are a SwitchDriver's. Settings count from the poll that has given the contents.
   void apply(std::span<const PortSetting> batch);
   Time poll(Time now, DeviceNews& news);
@@ -98,6 +104,15 @@ class OcsSession {
   // Whether to call next_set() now. If not, set_due() may have become later.
   bool may_send(Time now) { return now >= set_wanted_at() && beat_.lets_go(now, to_send_.size()); }
   ConfigChanges next_set(Time now);
+  // Calls `each` with every port that the last next_set() has changed, taken or given up.
+  void visit_ports_of_set(auto&& each) const {
+    for (const auto& [src, before] : before_set_) {
+      each(SwitchPort{src, false});
+      for (const TorId dst : {before.config.peer.tor, ports_[src].config.peer.tor}) {
+        if (dst != kNoTor) each(SwitchPort{dst, true});
+      }
+    }
+  }
   // Call these around every Set, an empty one too.
   void set_sent(Time now) { set_sent_at_ = last_set_at_ = now; }
   void set_done(Time now);
@@ -137,7 +152,8 @@ class OcsSession {
     bool awaits_reading = false;
     bool alone = false;      // Its next Set has no other port, so that a fault of its own holds up no others.
     bool just_read = false;  // The names that its next Set would delete are current.
-    bool reportable = false;   // No setting has come since its last result.
+    bool reportable = false;  // No setting has come since its last result.
+    bool stays = false;  // It has thawed with its circuit lit, so a setting that repeats that moves nothing.
     TorId leaving = kAllTors;  // The peer that the Set in the making takes it from, if it does.
 
     [[nodiscard]] bool open() const { return !config.peer.none() && config.blocked != true; }
@@ -169,6 +185,10 @@ class OcsSession {
   };
   using SentPorts = std::deque<std::pair<Time, TorId>>;
 
+  // Takes a port of which nothing is known yet from the configuration and the state. Returns whether it is
+  // lit.
+  bool adopt(TorId src, const DeviceConfig& config);
+  Result<> thaw(Time now, const DeviceConfig& config);
   void prefetch(TorId src) const;
   [[nodiscard]] Time set_wanted_at() const;
   [[nodiscard]] bool output_lit(TorId src) const;
@@ -228,6 +248,8 @@ class OcsSession {
   std::vector<PortCheck> checks_;
   Time reading_due_ = kNever;
   std::vector<SwitchPort> refused_;
+  std::vector<SwitchPort> frozen_;  // These are refused until kNever, and are not in that list.
+  Time thaws_from_ = kNever;
   RefusalBlame blame_;
   SetBeat beat_{settings_.beat};
   SentPorts sent_;

@@ -38,6 +38,7 @@ std::optional<TorId> OcsSession::set_failed(Time now, Time lands_by, bool blames
 
 Result<> OcsSession::take_config(Time now, const ConfigReading& reading) {
   for (const TorId dst : outputs_.ids()) outputs_[dst].blocked = reading.ports[dst].output_blocked;
+  if (reading.as_of >= thaws_from_) HELIO_TRY(thaw(now, reading.ports));
   std::erase_if(failed_sets_, [&](const FailedSet& set) { return judge(now, set, reading); });
   for (const PortCheck& check : std::exchange(checks_, {})) {
     if (reading.began >= check.since) {
@@ -47,6 +48,8 @@ Result<> OcsSession::take_config(Time now, const ConfigReading& reading) {
     }
   }
   reading_due_ = checks_.empty() ? kNever : kLongAgo;
+  if (thaws_from_ != kNever)
+    reading_due_ = std::min(reading_due_, thaws_from_ + (reading.began - reading.as_of));
   for (const FailedSet& set : failed_sets_) {
     const Time wanted = reading.as_of < set.failed_at ? set.failed_at : set.lands_by;
     reading_due_ = std::min(reading_due_, wanted + (reading.began - reading.as_of));

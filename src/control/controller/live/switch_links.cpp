@@ -342,20 +342,20 @@ void SwitchLinks::log_faults(SpineId spine) {
 }
 
 Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
-  const Link& link = links_[spine];
+  Link& link = links_[spine];
   if (!link.usable) {
     end_stall(spine);  // To leave room for another.
     return kNever;
   }
   const bool busy = link.status.settled < link.sent;
-  const bool was_slow = stalls_.slow(spine);
   const StallWatch::Step step = stalls_.advance(now, spine, busy, link.status.device_silent);
   if (step.ask) out.send(node_of(spine), command_for(spine));
   if (step.stalled && busy)
     out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));
+  const bool was_slow = std::exchange(link.slow, stalls_.slow(spine) || link.status.moves_slowly);
   if (planner_ == nullptr) return step.next;
   if (step.stalled) planner_->observe(seen::Stalled{spine, true});
-  if (stalls_.slow(spine) != was_slow) planner_->observe(seen::Slow{spine, !was_slow});
+  if (link.slow != was_slow) planner_->observe(seen::Slow{spine, link.slow});
   return step.next;
 }
 
@@ -381,7 +381,7 @@ void SwitchLinks::feed(Time /*now*/, Planner* planner) {
   for (const SpineId spine : state_.wiring().spines()) {
     planner->observe(seen::Usable{spine, links_[spine].usable});
     planner->observe(seen::Stalled{spine, stalls_.stalled(spine)});
-    planner->observe(seen::Slow{spine, stalls_.slow(spine)});
+    planner->observe(seen::Slow{spine, links_[spine].slow});
     planner->observe(seen::Unreached{spine, links_[spine].unreached});
     for (const Circuit& circuit : links_[spine].status.stuck) planner->observe(seen::Stuck{circuit, true});
     tell_failed_fibres(spine, {});

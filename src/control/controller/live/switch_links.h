@@ -114,6 +114,7 @@ class SwitchLinks {
     bool verified = false;  // Its history agrees with the log.
     bool doubted = false;
     bool usable = false;
+    bool slow = false;    // It keeps stalling, or its moves are slow.
     bool broken = false;  // Its connection, since it was last heard.
     Epoch sent;
     PortEpochs changed;
