@@ -9,10 +9,11 @@ import pytest
 
 # Each limit is about 7% above the count. When the planner gets faster, lower it.
 # The second keeps the planner's own units honest: work that it does not count is work that no rehearsal shows.
-LIMITS = {"drift": (7100, 210), "squeeze": (11450, 205), "shift": (2550, 375), "cabled": (2950, 375),
+LIMITS = {"drift": (7100, 210), "squeeze": (11450, 205), "shift": (2930, 262), "cabled": (2950, 375),
           "duplex": (15300, 255), "fillers": (30800, 193), "foreseen": (23600, 215)}
 # In millions. The slowest needs are the last of a burst, and a mean over all needs hides what they wait for.
-BURST_LIMITS = {"squeeze": 8.1, "shift": 5.4, "duplex": 10.5}
+# Many pairs of this squeeze are brief, so over 3% of its needs are held down, and wait for the board to catch up.
+BURST_LIMITS = {"squeeze": 9.8, "shift": 3.2, "duplex": 10.5}
 
 pytestmark = [pytest.mark.offline,
               pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are for AVX2")]

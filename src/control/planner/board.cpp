@@ -74,6 +74,7 @@ void Board::assign_row(Time now, const RowView& row) {
   for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] -= entry.mean();
   total_remainder_ -= known.remainder;
   known.assign(now, row);
+  guessed_[row.src] = known.guessed ? 1 : 0;
   total_remainder_ += known.remainder;
   for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] += entry.mean();
 }
@@ -92,6 +93,7 @@ void Board::admit_rows(std::size_t most) {
 
 void Board::set_guess(const Expectation& guess) {
   const PairEntry entry = rows_[guess.src].set_guess(guess);
+  guessed_[guess.src] = 1;
   // A guess prices only the circuits that its pair's traffic does not use, and mostly there are none.
   if (count(ports_.spines_of({guess.src, guess.dst})) > scale_.claim(entry).in_use()) return mark(guess.src);
   if (guess.circuits > 0 || watched_[sender(guess.src)] != 0) findings_.changed.add(guess.src);

@@ -57,6 +57,8 @@ class Board {
   [[nodiscard]] Time reviewed_at() const { return reviewed_at_; }
   [[nodiscard]] const Row& row(TorId src) const { return rows_[src]; }
   [[nodiscard]] const IdVector<TorId, Row>& rows() const { return rows_; }
+  // As its row says, but without a cache miss.
+  [[nodiscard]] bool has_guesses(TorId src) const { return guessed_[src] != 0; }
   // What all rows have for each ToR, on average.
   [[nodiscard]] const IdVector<TorId, Rate>& bound_for() const { return bound_for_; }
   [[nodiscard]] Rate total_traffic() const;
@@ -295,6 +297,7 @@ class Board {
   Conditions conditions_;
   WorkingParts parts_{fabric_};
   IdVector<TorId, Row> rows_;
+  IdVector<TorId, std::uint8_t> guessed_ = IdVector<TorId, std::uint8_t>(fabric_.tors);
   IdVector<TorId, Rate> bound_for_;
   Rate total_remainder_;
   IdVector<TorId, Sender> senders_;

@@ -37,6 +37,12 @@ inline constexpr std::int64_t kWorkPerNeed = 3;
 inline constexpr std::int64_t kWorkPerSearchStep = 2;
 inline constexpr std::int64_t kWorkPerTrade = 8;
 inline constexpr std::int64_t kWorkPerCircuit = 2;
+// The placer's, and the board's as it follows.
+inline constexpr std::int64_t kWorkPerCopiedSide = 1;
+inline constexpr std::int64_t kWorkPerRowRead = 4;
+inline constexpr std::int64_t kWorkPerSwapAhead = 16;
+inline constexpr std::int64_t kWorkPerStoredRow = 4;
+inline constexpr std::int64_t kWorkPerReplayedCircuit = 3;
 // The pairs of a row, and items that are copied from one list to another.
 inline constexpr std::int64_t kItemsPerWork = 2;
 

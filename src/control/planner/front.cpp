@@ -86,7 +86,8 @@ inline std::int64_t Front::fit_all(Time now, std::span<const Need> needs) {
   return met;
 }
 
-inline void Front::find_swap(Time now, Side staying, Side shifting, Worth most_cost, Swap& best) const {
+inline void Front::find_swap(Time now, Side staying, Side shifting, Worth most_cost, bool only_dark,
+                             Swap& best) const {
   const PortTable& ports = board_.ports();
   // A circuit that carries too little to be wanted is not worth moving. An adviser evicts it.
   const Worth bar = std::max(ledger_.bars().at(shifting), kLeastTraffic + 1);
@@ -102,6 +103,7 @@ inline void Front::find_swap(Time now, Side staying, Side shifting, Worth most_c
     const auto [other, cost] = ports.cheapest(pair);
     if (cost > most_cost) return;
     const CrossConnect blocker{spine, pair.src, pair.dst};
+    if (only_dark && board_.lit(blocker)) return;
     const Worth total =
         cost + ports.cost(staying, spine) +
         ledger_.margins().shift_charge(ports.cost(shifting, spine), board_.draft().age(now, blocker));
@@ -110,23 +112,37 @@ inline void Front::find_swap(Time now, Side staying, Side shifting, Worth most_c
   });
 }
 
+inline bool Front::make(Time now, Need need, const Swap& swap) {
+  const std::array move{CrossConnect{swap.blocker.spine, need.pair.src, need.pair.dst},
+                        CrossConnect{swap.spine, swap.blocker.src, swap.blocker.dst}};
+  if (!staging_.admit(now, move, now, Mover::kPolicy)) return false;
+  const Worth shifted = board_.ports().cost(sender(swap.blocker.src), swap.blocker.spine);
+  board_.hold_surplus(swap.blocker);
+  board_.take_ports(move[0], need.worth);
+  board_.take_ports(move[1], shifted);
+  return true;
+}
+
+// A side with much dark traffic has no room for more until that is lit. But the need's other side may have,
+// and a circuit that is still dark needs none.
 inline bool Front::fit_by_swap(Time now, Need need, Worth most_cost) {
   const auto [src, dst] = need.pair;
   const Worth budget = std::min(ledger_.margins().budget(board_.with_reverse(need.pair, need.worth)),
                                 board_.ports().cheapest_cost(need.pair));
-  Swap best{.cost = budget};
-  find_swap(now, sender(src), receiver(dst), most_cost, best);
-  if (!is_spare(best.cost)) find_swap(now, receiver(dst), sender(src), most_cost, best);
-  if (best.cost == budget) return false;
-  const std::array move{CrossConnect{best.blocker.spine, src, dst},
-                        CrossConnect{best.spine, best.blocker.src, best.blocker.dst}};
-  if (!is_spare(best.cost) && ledger_.hold_down().to_swap(src, best.cost) > 0s) return false;
-  if (!staging_.admit(now, move, now, Mover::kPolicy)) return false;
-  const Worth shifted = board_.ports().cost(sender(best.blocker.src), best.blocker.spine);
-  board_.hold_surplus(best.blocker);
-  board_.take_ports(move[0], need.worth);
-  board_.take_ports(move[1], shifted);
-  return true;
+  for (const bool only_dark : {false, true}) {
+    Swap best{.cost = budget};
+    Swap other = best;
+    find_swap(now, sender(src), receiver(dst), most_cost, only_dark, best);
+    if (!is_spare(best.cost)) find_swap(now, receiver(dst), sender(src), most_cost, only_dark, other);
+    if (other.cost < best.cost) std::swap(best, other);
+    for (const Swap& swap : {best, other}) {
+      if (swap.cost >= budget) break;
+      if (!is_spare(swap.cost) && ledger_.hold_down().to_swap(src, swap.cost) > 0s) return false;
+      if (make(now, need, swap)) return true;
+    }
+    if (best.cost >= budget) break;
+  }
+  return false;
 }
 
 // For a blocked need. Guesses yield only here, since a later slice of a burst may bring their traffic.

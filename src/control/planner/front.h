@@ -32,7 +32,8 @@ class Front {
   // These take ports that cost `most_cost` at most.
   bool fit(Need need, Worth most_cost);
   bool fit_by_swap(Time now, Need need, Worth most_cost);
-  void find_swap(Time now, Side staying, Side shifting, Worth most_cost, Swap& best) const;
+  bool make(Time now, Need need, const Swap& swap);
+  void find_swap(Time now, Side staying, Side shifting, Worth most_cost, bool only_dark, Swap& best) const;
   std::int64_t fit_all(Time now, std::span<const Need> needs);
   bool place(Effort& effort, Need need, Time since);
   void prefetch_ports(TorPair pair) const;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "fabric/static_router.h"
 #include "fabric/working_fabric.h"
 
@@ -38,7 +39,10 @@ class PairPaths {
   bool refresh();
   [[nodiscard]] const WorkingFabric& working() const { return working_; }
   [[nodiscard]] Relays relays(TorId src, TorId dst);
-  // The same, without what is known of other pairs. With `drained_tors`, as if those relayed too.
+  void prefetch_relays(TorId src, TorId dst) const {
+    if (!by_distance_.empty()) prefetch(std::span(&by_distance_[distance(src, dst)], 1));
+  }
+  // As relays(), without what is known of other pairs. With `drained_tors`, as if those relayed too.
   [[nodiscard]] Relays sample_relays(TorId src, TorId dst, bool drained_tors = false);
   // Of sampling relays and searching for routes, since the last call.
   std::int64_t take_work() { return std::exchange(work_, 0); }

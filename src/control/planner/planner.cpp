@@ -8,6 +8,7 @@
 #include "control/planner/drained_ports.h"
 #include "control/planner/explain.h"
 #include "control/planner/pace.h"
+#include "control/planner/placer/bursts.h"
 #include "control/planner/rerouting_drains.h"
 #include "control/planner/restart_room.h"
 #include "control/planner/targets.h"
@@ -49,26 +50,11 @@ class StagedPlanner final : public Planner {
   }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
-    peaks_.advance(now);
-    targets_.note_pauses(now, rows);
-    for_each_ahead<6>(
-        rows,
-        [&](const RowView& row) {
-          board_.row(row.src).prefetch();
-          board_.ports().prefetch(sender(row.src));
-          peaks_.expect(row.src);
-        },
-        [&](const RowView& row) {
-          peaks_.note(row);
-          board_.set_row(now, row);
-        });
-    items_ += kItemsPerWork * std::ssize(rows);
+    bursts_.set_demand(now, rows, may_place_ahead());
   }
-
-  void observe(Observation observation) override {
-    std::visit([this](auto& news) { take(news); }, observation);
-  }
+  void observe(Observation observation) override { bursts_.observe(std::move(observation)); }
   void claim(SharedClaims claims) override {
+    bursts_.catch_up();
     const SharedClaims before = std::exchange(claims_, std::move(claims));
     take_pause(*before, *claims_);
     targets_.take(*before, *claims_);
@@ -89,6 +75,10 @@ class StagedPlanner final : public Planner {
   Plan plan(Time now) override {
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     Effort effort{.now = now, .limit = pace_.work() / 2, .allowed = pace_.work()};
+    if (Plan ahead{.began = now}; bursts_.plan(effort, may_place_ahead(), ahead)) {
+      account(effort, ahead);
+      return ahead;
+    }
     board_.admit_rows(pace_.rows());
     effort.urgent = std::exchange(earlier_moves_, false);
     const bool plans = !claims_->paused && fabric_.planner.policy != Policy::kNone;
@@ -125,9 +115,8 @@ class StagedPlanner final : public Planner {
     trials_.publish();
     plan.stage.blackout =
         !plan.stage.changes.empty() && (plan.stage.blackout || fabric_.planner.by_whole_spines());
-    last_work_ = effort.work + ((std::exchange(items_, 0) + std::ssize(plan.stage.changes)) / kItemsPerWork);
-    plan.work = static_cast<std::uint64_t>(last_work_);
-    plan.next = board_.rows_wait() ? now : effort.next;
+    account(effort, plan);
+    if (board_.rows_wait()) plan.next = now;
     plan.overloaded = board_.rows_wait() || effort.needs_wait;
     return plan;
   }
@@ -137,6 +126,7 @@ class StagedPlanner final : public Planner {
   }
 
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
+    bursts_.catch_up();
     const TorPair pair{src, dst};
     Explanation answer =
         describe_pair(board_, ledger_.bars().of(pair), pair, faults_.reaching(pair, board_.all_spines()));
@@ -152,6 +142,35 @@ class StagedPlanner final : public Planner {
   }
 
  private:
+  // The placer knows nothing of operators' changes, nor of a planner that cannot keep up.
+  [[nodiscard]] bool may_place_ahead() const {
+    return has_planned_ && planned_version_ == claims_->version && !claims_->paused && !earlier_moves_ &&
+           targets_.left() == 0 && claims_->drains.empty() && !restart_.spine() &&
+           unreturned_.stage.changes.empty() && bursts_.new_rows() <= pace_.rows();
+  }
+
+  void account(const Effort& effort, Plan& plan) {
+    last_work_ = effort.work + ((std::exchange(items_, 0) + std::ssize(plan.stage.changes)) / kItemsPerWork);
+    plan.work = static_cast<std::uint64_t>(last_work_);
+    plan.next = effort.next;
+  }
+
+  void take(Time now, std::span<const RowView> rows) {
+    peaks_.advance(now);
+    targets_.note_pauses(now, rows);
+    for_each_ahead<6>(
+        rows,
+        [&](const RowView& row) {
+          board_.row(row.src).prefetch();
+          board_.ports().prefetch(sender(row.src));
+          peaks_.expect(row.src);
+        },
+        [&](const RowView& row) {
+          peaks_.note(row);
+          board_.set_row(now, row);
+        });
+    items_ += kItemsPerWork * std::ssize(rows);
+  }
   void take(const seen::Expected& news) {
     if (fabric_.planner.policy != Policy::kAdaptive) return;
     const auto load = [&](const Expectation& guess) {
@@ -364,6 +383,11 @@ class StagedPlanner final : public Planner {
   ReroutingDrains reroutes_{board_, ledger_, peaks_, faults_, staging_.outlook(), trials_.window()};
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
+  Bursts bursts_{board_,
+                 ledger_,
+                 staging_,
+                 {[this](Time now, std::span<const RowView> rows) { take(now, rows); },
+                  [this](Observation& news) { std::visit([this](auto& each) { take(each); }, news); }}};
   Pace pace_{fabric_};
   std::int64_t last_work_ = 0;
   Plan unreturned_;         // What was drafted when a foreign stage came.

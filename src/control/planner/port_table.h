@@ -56,6 +56,17 @@ class PortTable {
   [[nodiscard]] TorId peer(Side side, Spine spine) const {
     return block(side, spine).peer[spine % kBlockSpines];
   }
+  // Fills `peers`, whose size is a multiple of sixteen, beginning with the first spine.
+  template <std::size_t kSize>
+  void copy_peers(Side side, std::array<TorId, kSize>& peers) const {
+    for (Spine spine = 0; spine < kSize; spine += kBlockSpines) {
+      if (spine == 0 || spine < spines_) {
+        std::memcpy(&peers[spine], block(side, spine).peer.data(), sizeof(Block::peer));
+      } else {
+        std::fill_n(&peers[spine], kBlockSpines, kNoTor);
+      }
+    }
+  }
   [[nodiscard]] Worth own_cost(Side side, Spine spine) const {
     return block(side, spine).cost[spine % kBlockSpines];
   }
@@ -126,6 +137,7 @@ class PortTable {
     const Offer prompt = search_cheapest(pair, ~slow_ & spines_below(static_cast<Spine>(spines_)));
     return is_spare(prompt.cost) ? prompt : offer;
   }
+  [[nodiscard]] SpineSet slow() const { return slow_; }
   void set_slow(Spine spine, bool slow) { assign(slow_, spine, slow); }
 
   // Good enough to prefetch by.

@@ -48,6 +48,14 @@ bool Room::admits(const Claim& claim) {
          (!claim.ordered || claim.brief || (fits_relays(claim) && fits_static_links(claim, with.percent)));
 }
 
+bool Room::admits(TorPair victim, const Bounds& bounds) {
+  const Case terms{.more_dark = bounds.more_dark};
+  return fits_fabric(terms) && bounds.sent <= spare_beside(victim.src, bounds.remainder, terms) &&
+         bounds.received <= spare_beside(victim.dst, mean_spread(), terms) &&
+         (paths_.rotors == Rate() || bounds.received <= spare_on_rotors(victim.dst) * terms.percent / 100) &&
+         fits_routes(std::min(bounds.own, bounds.received), bounds.received, victim, terms);
+}
+
 bool Room::carries(TorId src, std::span<const TorPair> crowded) {
   const Case terms{.once_lit = true, .percent = kFullPercent};
   const Row& row = rows_[src];
@@ -420,12 +428,17 @@ Rate Room::mean_spread() const {
   return loads_.total_remainder / static_cast<std::int64_t>(board_.fabric().tors);
 }
 
+Rate Room::total_uncarried(const Case& terms) const {
+  const std::int64_t dark = terms.once_lit ? 0 : board_.draft().awaited() + terms.more_dark;
+  return loads_.total_unplanned + board_.fabric().link * dark;
+}
+
 // Evenly spread traffic takes one rotor hop. A pair's traffic takes two, or several static ones, and every
 // hop uses some ToR's uplink. So a side has its own links, less its share of what all ToRs relay for each
 // other.
 Rate Room::spare_beside(TorId tor, Rate spread, const Case& terms) const {
   const Fabric& fabric = board_.fabric();
-  const Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
+  const Rate total = total_uncarried(terms);
   const Rate relayed =
       total / static_cast<std::int64_t>(fabric.tors) * (paths_.static_hops_percent - 100) / 100;
   const Rate optical = pairs_.rotors_at(tor) + pairs_.statics_at(tor) - spread;
@@ -443,7 +456,7 @@ bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
 bool Room::fits_fabric(const Case& terms) const {
   const Fabric& fabric = board_.fabric();
   const auto tors = static_cast<std::int64_t>(fabric.tors);
-  Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
+  Rate total = total_uncarried(terms);
   for (const Victim& victim : terms.victims) total += victim.load;
   const Rate rotor_left = paths_.rotors * tors - loads_.total_remainder;
   const Rate optical = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
@@ -479,9 +492,13 @@ bool Room::fits_receiver_with(Rate received, TorPair pair, const Case& terms) {
                             : PacketPaths::rotor_overflow(received, sent_by(pair.src, terms), rotor_room);
   if (!absorbs(pair.dst, std::max(received - spare_beside(pair.dst, mean_spread(), terms), overflow), terms))
     return false;
+  return fits_routes(uncarried(pair, rows_[pair.src].find(pair.dst), terms), received, pair, terms);
+}
 
-  const Rate own = uncarried(pair, rows_[pair.src].find(pair.dst), terms);
+// `own` is the pair's part of what its receiver gets without circuits.
+bool Room::fits_routes(Rate own, Rate received, TorPair pair, const Case& terms) {
   if (own == Rate()) return true;
+  const Rate rotor_spare = spare_on_rotors(pair.dst);
   const PairPaths::Relays relays = pairs_.relays(pair.src, pair.dst);
   const Rate by_rotors =
       std::min(std::max(paths_.rotors - mean_spread(), Rate()) * relays.usable_percent / 100, rotor_spare);

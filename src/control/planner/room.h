@@ -42,6 +42,15 @@ class Room {
     bool removes = false;               // It is ordered, and leaves the fabric a circuit fewer.
   };
 
+  // What a brief move would leave without circuits at most, for a caller that is ahead of the rows.
+  struct Bounds {
+    Rate sent;
+    Rate received;
+    Rate own;                    // Of the victim's pair.
+    Rate remainder;              // Of its sender.
+    std::int64_t more_dark = 0;  // Circuits that the draft does not know of, and the victim.
+  };
+
   // The arguments outlive this.
   Room(const Board& board, const Offered& offered, const Topology& topology, const WorkingFabric& working)
       : board_(board),
@@ -57,6 +66,9 @@ class Room {
   // Call before any question once what works may have changed.
   void refresh();
   [[nodiscard]] bool admits(const Claim& claim);
+  // If this holds, admits() would too, once it had the rows.
+  [[nodiscard]] bool admits(TorPair victim, const Bounds& bounds);
+  void prefetch(TorPair victim) const { pairs_.prefetch_relays(victim.src, victim.dst); }
   // Whether a move that gains nothing should wait even if it is admitted.
   [[nodiscard]] bool is_in_doubt(const Claim& claim);
   // Whether other pairs' traffic may be crossing the circuit.
@@ -92,6 +104,7 @@ class Room {
     bool once_lit = false;  // Circuits that are on their way carry their traffic.
     std::int64_t percent = kUsualPercent;
     bool buffers = false;
+    std::int64_t more_dark = 0;  // As in Bounds.
   };
 
   [[nodiscard]] Rate uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const;
@@ -110,6 +123,8 @@ class Room {
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
   [[nodiscard]] bool fits_receiver_with(Rate received, TorPair pair, const Case& terms);
+  [[nodiscard]] bool fits_routes(Rate own, Rate received, TorPair pair, const Case& terms);
+  [[nodiscard]] Rate total_uncarried(const Case& terms) const;
   [[nodiscard]] Rate spare_on_rotors(TorId dst) const;
   [[nodiscard]] std::vector<TorId> busy_receivers() const;
   void find_crowded_on_static_links(std::vector<TorPair>& crowded);

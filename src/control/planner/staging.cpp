@@ -37,6 +37,19 @@ bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mo
   return false;
 }
 
+bool Staging::admits_shift(TorPair victim, const Room::Bounds& bounds, Shifted earlier) {
+  return std::ssize(holds_) + earlier.in_all < fabric_cap_ &&
+         dark_ports_[sender(victim.src)] + earlier.at_sender < settings_.dark_ports_per_tor &&
+         dark_ports_[receiver(victim.dst)] + earlier.at_receiver < settings_.dark_ports_per_tor &&
+         for_now().admits(victim, bounds);
+}
+
+// The ports that the move takes besides may not be known to be idle yet, so only the shifted circuit counts.
+void Staging::note_shift(Time now, const std::array<CrossConnect, 2>& move) {
+  const CrossConnect old{move[0].spine, move[1].src, move[1].dst};
+  if (board_.lit(old)) hold_dark(now, move[1], std::array{Victim{old}});
+}
+
 void Staging::note_refused(Time now, std::span<const CrossConnect> move) {
   for (const CrossConnect made : move) {
     if (made.dst == kNoTor || !board_.on_drained_port(made.pair())) continue;

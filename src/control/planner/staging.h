@@ -40,6 +40,16 @@ class Staging {
 
   // Whether a move that has been wanted `since` may be made now. If so, the caller must make it.
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order = {});
+  // For the placer, which is ahead of the board: whether a loaded circuit may move to another spine. It has
+  // taken so many others dark, at that one's two sides and in all. Each is noted once the board hears of it.
+  struct Shifted {
+    std::int64_t at_sender = 0;
+    std::int64_t at_receiver = 0;
+    std::int64_t in_all = 0;
+  };
+  bool admits_shift(TorPair victim, const Room::Bounds& bounds, Shifted earlier);
+  void note_shift(Time now, const std::array<CrossConnect, 2>& move);
+  void prefetch(TorPair victim) const { for_now_.prefetch(victim); }
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
   // The last step for circuits on drained ports that the estimate lets go. Ask until they have passed.

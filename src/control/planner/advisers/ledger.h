@@ -86,6 +86,11 @@ class Ledger {
   // A round books the senders that had changed when it began.
   void begin_round();
   [[nodiscard]] bool in_round() const { return !round_.empty(); }
+  // Visits the senders whose loads are behind the reviewed board, some of them twice.
+  void for_each_unbooked(const auto& visit) const {
+    for (const TorId src : round_) visit(src);
+    for (const TorId src : board_.findings().changed.ids()) visit(src);
+  }
   // Books until the round or the effort ends.
   void book(Effort& effort);
   // Reviews and books all that has changed.
