@@ -65,7 +65,7 @@ A node was paused three times under steady traffic, with 4 hosts. One run each.
 | A gateway for control, for 0.4 s | 4 | Nothing |
 | A gateway for frames, for 0.4 s | 4 | 32 GB, nearly all as `buffer_overflow` |
 
-A host still waits `quiet_after_ms` before it leaves a silent gateway, and its links count as quiet by then. A second route that is already connected is what would end that.
+A host still waits `quiet_after_ms` before it leaves a silent gateway, and its links count as quiet by then. A second route that is already connected [ended that](two-gateways.md).
 
 **A wrong guess:** that second connections could be had at every size. `bench/crowded-start` has 20 hosts, 2 gateways and 6,000 packets a second, all of which are used.
 

@@ -1,4 +1,4 @@
-# 3154. A host left a silent gateway late (partly fixed)
+# 3154. A host left a silent gateway late
 
 **Found by** a model that read the cost of [bug 761](761-an-overwhelmed-emulation.md)'s fix against promise 3.
 
@@ -13,7 +13,7 @@ It had no path meanwhile, though only one node had failed and a working gateway 
 
 **Tests.** `GatewayChoice.LeavesASilentGatewayOnTheFirstAnswerHoweverSlow` and `DoesSoAgainOnceOverloadHasPassed` were seen to fail first. The limit of five moves is unchanged.
 
-## What is left
+## What was left
 
 - A wary host still leaves a second silent gateway late, if the others are slow again. It cannot tell that from overload, in which it must not keep moving. `GatewayChoice.DoesSoTwiceInARow` is expected to fail.
 - A host dials another gateway only once its own has failed. On one core with 14 busy loops, it moved 240 to 320 ms after it saw its gateway die, and after 20 to 30 ms if it was still connected to the other.
@@ -33,3 +33,9 @@ But in the overload of `StopsMovingWhenEveryGatewayIsSlow`, it went round all th
 That is the storm of bug 761, which costs more than 750 ms in a double fault. It was not kept.
 
 **Cost of this last try.** None, as nothing was changed and that part is open.
+
+## The fix
+
+A host now keeps [several gateways connected](../two-gateways.md), and judges each against the others' answers. So it needs no handshake to leave one, and no wariness to stay under overload.
+
+**Tests.** `FailingGateways.ADeadGatewayIsLeftWithNoHandshake` and `EachSilentGatewayInARowIsLeftAsSoonThoughTheOthersAreSlow` replace those above, with the class that they tested.

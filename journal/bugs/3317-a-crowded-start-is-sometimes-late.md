@@ -37,3 +37,8 @@ The network stays full once the handshakes are over: 5,100 packets a second, wit
 The 128 between gateways and switches send over a quarter of the packets, and the 80 between replicas and switches about a sixth.
 
 On a quiet machine, with shared heartbeats and before streams, 18 starts of 18 were ready, in 8.0 to 12.6 s.
+
+## Without moves
+
+Hosts [no longer move](../two-gateways.md#what-failed), and change gateway about three times each in a whole start. Six starts took 12 to 17 s, at a load of about 50. That is no quicker than before, and too few runs to close this.
+The network is still full with every connection at its slowest, and a start that queues over 3,000 packets can stay there for many seconds.

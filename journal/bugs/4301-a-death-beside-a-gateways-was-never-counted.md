@@ -21,3 +21,8 @@ The host's case now counts 1.2 to 2.0 GB too much, as a host's death alone does.
 A machine that fails with both on it is the likelier fault. To tell the two apart, a gateway would have to say which of the processes that it does not hear are still connected.
 
 **Tests.** `DeathWithAGateway` in `tests/live/gateway_test.cpp`. Each case also has a survivor, of which nobody may be told.
+
+## That cost is gone
+
+With [two gateways](../two-gateways.md), the one that takes over was already connected to both ends. It is asked whether the far end still is, so a paused process is not taken for dead. If it has seen the death, that is noticed at once.
+The tests are `FailingGateways.AProcessThatIsPausedAsItsGatewayDiesIsNotTakenForDead` and `ADeathTogetherWithAGatewaysIsNoticedAtOnce`.

@@ -1,6 +1,6 @@
 # 4321. Losing every gateway for frames has switches take living hosts for dead
 
-**Open. Found only by reading,** by a model that reviewed the fix of [4301](4301-a-death-beside-a-gateways-was-never-counted.md). It was not run.
+**Found only by reading,** by a model that reviewed the fix of [4301](4301-a-death-beside-a-gateways-was-never-counted.md).
 
 **How it would show.** A cluster has emulated hosts and four gateways, so gateways 2 and 3 carry the frames. Both are killed under traffic, and start again 2 s later.
 The metrics and `status` should then count some bytes as both delivered and dropped. Each demand-aware switch should also break its session with every host, though the gateways for control still work.
@@ -9,6 +9,8 @@ The metrics and `status` should then count some bytes as both delivered and drop
 After a lease it reports each host as gone. That writes off the bytes whose acknowledgement was under way, and `SwitchAgent::disconnected` breaks the session.
 The first version of that fix counted bytes twice when all gateways were down, and when those for control were. This is the third case of that kind.
 
-**A fix.** Count only the connected gateways that the far end could come by, which `gateways_for` gives.
+**Fix.** A switch counts the lease only while a gateway is connected that the far end could come by.
 
-**A test.** Divide four gateways, kill the two for frames, wait for over a lease, and expect a demand-aware switch to be told of no loss.
+**Cost.** None.
+
+**Test.** `FailingGateways.NobodyIsTakenForDeadWhileAllTheirGatewaysAre`, in virtual time. Its cases with emulators fail if a gateway for control keeps the count running.

@@ -87,3 +87,8 @@ After that fix, `bench/crowded-faults` ran with 20 hosts on five cores that comp
 On three cores with nine busy loops, at load averages of 88 to 122, none of six runs had ended after 45 s, with or without that `nice`. So a higher priority for gateways showed no gain, and was not built.
 
 **Cost of this last try.** None, as nothing was changed and that part is open.
+
+## Without moves
+
+The rules of patience above went with the [moves between gateways](../two-gateways.md). `TwoRoutes.NoRouteChangesWhenEveryGatewayIsSlowOrAnEndStalls` holds what they held.
+Too few processors still overwhelm an emulation: 130 hosts with 780 ToRs on 32 cores reported promise 3 broken in four runs of six, and left an incomplete record in the others.

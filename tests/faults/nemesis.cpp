@@ -206,6 +206,39 @@ void Nemesis::spoil_leaders_links() {
   });
 }
 
+void Nemesis::keep_stalling() {
+  at(now() + random_.between(20ms, 100ms), [this] {
+    const Duration longest = draw_from(random_, std::array{4ms, 15ms, 60ms});
+    for (const Role role : kClusterRoles) {
+      const NodeId any = draw_from(random_, all_of(role));
+      const NodeId victim = role == Role::kController ? log_.latest_leader().value_or(any) : any;
+      if (random_.chance(0.25)) continue;
+      diary_.push_back({now(), victim, fmt::format("FAULT keeps stalling, for up to {} ms", in_ms(longest))});
+      const auto pause = [this, victim](Time until) {
+        cluster_.pause(victim);
+        at(until, [this, victim] { cluster_.resume(victim); });
+      };
+      stall_in_turns(pause, longest);
+    }
+    NodeSet hosts = all_of(Role::kTor);
+    hosts.erase(hosts.begin(), hosts.nth(random_.below(hosts.size())));
+    for (const NodeId host : hosts) diary_.push_back({now(), host, "FAULT has gateways that keep stalling"});
+    const auto hold = [this, hosts](Time until) {
+      cut(hosts, all_of(Role::kSwitch), until, true);
+      cut(all_of(Role::kSwitch), hosts, until, true);
+    };
+    stall_in_turns(hold, longest);
+  });
+}
+
+void Nemesis::stall_in_turns(const std::function<void(Time)>& begin, Duration longest) {
+  if (now() >= heal_at_) return;
+  const Time until = std::min(heal_at_, now() + random_.between(longest / 12, longest));
+  begin(until);
+  at(until + random_.between(longest / 12, longest),
+     [this, begin, longest] { stall_in_turns(begin, longest); });
+}
+
 void Nemesis::silence_voters() {
   if (random_.chance(0.5)) hunt_earlier_memberships();
   at(now() + random_.between(30ms, 80ms), [this] { silence_a_voter(); });

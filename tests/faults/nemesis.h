@@ -60,6 +60,11 @@ class Nemesis : public Witness {
   // Keeps taking a voter away for long enough that a spare replaces it, and hunts earlier memberships.
   void silence_voters();
 
+  // Until the healing, keeps stalling a node of each role for a short while, as a machine that loses its
+  // processor does. Also keeps holding all that passes between some hosts and the switches, as their gateways
+  // would if all of them stalled at once.
+  void keep_stalling();
+
   void spare_disks() { spares_disks_ = true; }
 
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.
@@ -79,6 +84,8 @@ class Nemesis : public Witness {
   void hunt();
   void silence_a_voter();
   void flap(const NodeSet& one, const NodeSet& other, Duration half_period, bool hold);
+  // `begin` is given the time at which its stall ends.
+  void stall_in_turns(const std::function<void(Time)>& begin, Duration longest);
   void send_back(const Era& era);
   // Counts these as without their data, unless that would make more than a minority.
   bool may_lose_data(const NodeSet& victims);

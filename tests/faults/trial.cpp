@@ -57,7 +57,8 @@ enum class TrialKind : std::uint8_t {
   kRelays,
   kOverload,
   kSpares,
-  kClasses
+  kClasses,
+  kStalls
 };
 
 class Trial {
@@ -102,6 +103,7 @@ class Trial {
     if (kind == TrialKind::kCutLinks || (kind == TrialKind::kPacketNetwork && random_.chance(0.5)))
       nemesis_.cut_single_links();
     if (kind == TrialKind::kSpares) nemesis_.silence_voters();
+    if (kind == TrialKind::kStalls) nemesis_.keep_stalling();
     if (kind == TrialKind::kBadLinks) nemesis_.spoil_leaders_links();
     run_until(kHealAt + Inspector::kPeriod / 2);
     if (kind == TrialKind::kBrokenEquipment) {
@@ -386,6 +388,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % kForceEvery == 0) {
     broken = run_trial(seed, TrialKind::kClasses, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of classes";
+  }
+  if (broken.empty() && seed % kForceEvery == 1) {
+    broken = run_trial(seed, TrialKind::kStalls, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of stalls";
   }
   if (broken.empty() && seed % kManySpinesEvery == 130) {
     broken = run_trial(seed, TrialKind::kManySpines, verbose, coverage);
