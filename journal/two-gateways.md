@@ -51,12 +51,18 @@ A burst has each switch write to most hosts twice. So the two should cross betwe
 
 ## Other measurements
 
-On a machine at a load of about 50, in one run each.
+On a machine at a load of 50 to 90, in one run each unless two are given.
 
 | | Before | After |
 |---|---|---|
 | p99 with 3 of 10 gateways stalling, 96 ToRs on 8 hosts, and nothing else changed | 63 ms | 22 ms |
 | Dropped when a gateway for frames is paused three times for 0.4 s, 64 ToRs on 4 hosts | 167 GB | Nothing |
+| Dropped with too few cores: 96 ToRs on 12 hosts and 6 gateways, all on four shared cores | 163 GB; nothing | Nothing; nothing |
+
+## Tests
+
+The routings reach their process only through `RoutingPorts`, so `tests/live/virtual_gateways.h` runs the real ones in virtual time, under stalls, deaths and cuts. Without the copies, the repeated heartbeat, the witness's answer and the fix of 4321, 11 of its cases fail.
+The fault simulation still has no gateways. Its trial of stalls holds all messages between some hosts and the switches, again and again, which is the worst that stalling gateways can do to the nodes.
 
 ## What failed
 
@@ -71,4 +77,5 @@ And rounds were then 2 s apart, so a delay was forgotten after one round, and th
 ## What is left
 
 - Hosts leave slow gateways for calm ones, whose connections are still paced as if the load were even.
-- The questions cost a host 44 messages a second at rest, about what the gateways' heartbeats did. Renewals and their answers are still 320.
+- Renewals and their answers are still 320 of a host's messages a second at rest. The questions are 44, about what the gateways' heartbeats were.
+  With reports on change too, six hosts of five ToRs each sent and received 535 a second in all, over 8 s, against 3,480 [before](heartbeats.md). That is under a sixth, but the cluster had 8 hosts and 8 gateways, not 865 and 46.

@@ -40,5 +40,5 @@ On a quiet machine, with shared heartbeats and before streams, 18 starts of 18 w
 
 ## Without moves
 
-Hosts [no longer move](../two-gateways.md#what-failed), and change gateway about three times each in a whole start. Six starts took 12 to 17 s, at a load of about 50. That is no quicker than before, and too few runs to close this.
+Hosts [no longer move](../two-gateways.md#what-failed), and change gateway about three times each in a whole start. Six starts took 12 to 17 s, at a load of about 50; three of them had a longer wait before the kernel resends, which was not kept. That is no quicker than before, and too few runs to close this.
 The network is still full with every connection at its slowest, and a start that queues over 3,000 packets can stay there for many seconds.

@@ -43,7 +43,7 @@ class ExtraNemesis(Nemesis):
         self._replaced = set()  # Voters that were dead when a spare took their place.
 
     def gateway(self):
-        """Its hosts move to the other gateway, and return once it is back."""
+        """Its hosts use only the other gateway until it is back."""
         self._break_one("gateway")
         self._mend()
         self._hold(WATCHERS)
