@@ -29,7 +29,9 @@ bool reports_to_leader(const Site& site) {
 Duration urgent_report_gap(const Site& site) {
   const PacketBudget budget{site.packet_budget, site.layout.hosts, site.layout.collectors};
   // A little over the connection's pace, which periodic reports share, or a report would wait twice.
-  const Duration paced = write_gap(budget, site.fabric, Role::kCollector) * 9 / 8;
+  // A report that goes through two collectors takes a packet of each.
+  const int routes = reports_to_leader(site) || site.layout.collectors == 1 ? 1 : 2;
+  const Duration paced = routes * write_gap(budget, site.fabric, Role::kCollector) * 9 / 8;
   const Duration batch = site.fabric.control.batch;
   return std::chrono::floor<std::chrono::microseconds>(std::clamp(paced, batch / 2, batch));
 }
