@@ -65,3 +65,13 @@ That model draws each packet's delay afresh, and [flatters copies](two-paths.md#
 |---|---|---|---|
 | Before | 22.3 / 47 | 26.5 / 63 | 27.5 / 45 |
 | Now | 21.4 / 50 | 25.7 / 49 | 27.7 / 43 |
+
+The idle collector was counted live, on a busy machine, in a layout for 4,096 boxes with its 92 hosts and all 45 collectors running. In six spans of 2 s it received 5,311, 3,925, 4,030, 3,975, 4,231 and 3,505 packets a second, and sent 3,840 to 4,340.
+That is 16% of its budget each way at the median. With every box on, 276 more hosts would call it once a second, which I put at 2 to 3% more. While no core was idle, hosts' answers came late, and it received 6,000 to 6,500.
+
+## On 165 machines
+
+A slow collector no longer showed in the needs' times. But a collector took 21,000 to 23,000 packets a second at its peak, and the report's two hops took 5 to 6 ms, about twice the wire's.
+I had spaced a host's urgent reports as if each were one packet, and trusted the budget's gauge to slow them. That acts only at 90% of the budget, and round trips on those machines rise well before.
+The gap now counts both copies, which there makes it 1.3 ms in place of 0.66. In one rehearsal each, p50 / p99 went from 21.8 / 53 to 21.7 / 38 ms for `drift`, and from 26.1 / 51 to 26.0 / 48 for `squeeze`. So the longer wait costs nothing that shows.
+Rehearsal has no tunnel to fill, and the gain on real machines has not been measured.
