@@ -128,14 +128,20 @@ bool Bursts::expects_more(Time now) const {
 void Bursts::place(Effort& effort, Plan& plan) {
   const Fabric& fabric = board_.fabric();
   const std::size_t rows = new_rows();
-  if (rows >= slice_of_burst(fabric)) last_slice_ = effort.now;
+  // Quick turns see a slice in several parts.
+  if (effort.now >= counted_from_ + fabric.control.batch / 2) {
+    counted_from_ = effort.now;
+    recent_rows_ = 0;
+  }
+  recent_rows_ += rows;
+  const bool is_slice = rows > 0 && recent_rows_ >= slice_of_burst(fabric);
+  if (is_slice) last_slice_ = effort.now;
   if (rows > 0) {
     rows_of_burst_ += rows;
     placer_->read(inbox_.rows(), std::exchange(rows_read_, inbox_.rows().size()), effort);
-    placer_->fit(rows >= slice_of_burst(fabric), effort);
+    placer_->fit(is_slice, effort);
   }
-  if (!expects_more(effort.now) || (has_caught_up_ && rows < slice_of_burst(fabric)))
-    placer_->swap(inbox_.circuits(), effort);
+  if (!expects_more(effort.now) || (has_caught_up_ && !is_slice)) placer_->swap(inbox_.circuits(), effort);
   inbox_.add(effort.now, placer_->end_stage(plan));
 }
 

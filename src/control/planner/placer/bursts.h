@@ -54,6 +54,8 @@ class Bursts {
   bool has_caught_up_ = false;  // The board, by the end of the last turn.
   Time began_ = kLongAgo;       // When the latest burst did.
   Time last_slice_ = kLongAgo;  // When rows last came by the hundred.
+  Time counted_from_ = kLongAgo;
+  std::size_t recent_rows_ = 0;  // Since then.
   std::size_t rows_of_burst_ = 0;
   std::int64_t work_ = 0;  // Of replaying, since the last turn.
   Plan replayed_;          // Scratch.
