@@ -102,3 +102,17 @@ def test_a_port_that_is_taken_is_an_error(machines):
     assert "the cluster file gives port 23800 to" in machines.heliostat(*serve, 23800, status=2).stderr
     with socket.create_server((host, READY_PORT)):
         assert str(READY_PORT) in machines.heliostat(*serve, READY_PORT, status=1).stderr
+
+
+def test_a_reload_while_the_share_is_still_being_read_stops_nothing(machines):
+    host = machines.hosts[0]
+    file = machines.share(host) / "fabric.toml"
+    aside = file.rename(file.with_suffix(".aside"))
+    os.mkfifo(file)
+    machines.start(host)
+    with file.open("w") as slow_disk:
+        machines.running[host].send_signal(signal.SIGHUP)
+        slow_disk.write(aside.read_text())
+        aside.replace(file)
+    wait_until(lambda: machines.running[host].poll() is not None or (machines.data(host) / "nodes.json").exists())
+    assert machines.running[host].poll() is None and pids(machines.data(host))
