@@ -36,7 +36,8 @@ FIRST_DEVICE_PORT = 9339
 
 class Cluster:
     def __init__(self, program: Path, out: Path, racks: int, cabled: bool) -> None:
-        self.program = str(program)
+        self.program = str(out / "heliostat")
+        self.install(program)
         self.out = out
         self.folder = out / "cluster"
         self.racks = racks
@@ -47,6 +48,12 @@ class Cluster:
         self.devices = network.lay_fibres(csv.DictReader(listed.splitlines()), FIRST_CIRCUIT_SPINE)
         self.write_files()
         self.nodes = {node["name"]: node for node in tomllib.loads(self.read("cluster.toml"))["nodes"]}
+
+    def install(self, program: Path) -> None:
+        """Processes that start from now on run it."""
+        link = Path(self.program + ".new")
+        link.symlink_to(program)
+        link.replace(self.program)
 
     def read(self, name: str) -> str:
         return (self.folder / name).read_text()

@@ -2,8 +2,10 @@
 
 import signal
 import socket
+import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import network
 from cluster import FIRST_CIRCUIT_SPINE, Cluster
@@ -79,8 +81,10 @@ class Receivers:
                 return
         raise LabError(f"some circuit from rack {SENDER} to rack {RECEIVER} carries nothing")
 
-    def cases(self) -> Iterator[tuple[str, int]]:
+    def cases(self, upgrade: Path | None) -> Iterator[tuple[str, int]]:
         """What is amiss, and the datagrams lost. After a change, the count starts once it has been noticed."""
+        if upgrade:
+            yield "Every process is upgraded", self.lost_in_upgrade(upgrade)
         self.await_circuits(self.ipv4)
         yield "IPv6 is off on circuits", self.ipv6.lost()
 
@@ -102,6 +106,27 @@ class Receivers:
         self.cluster.processes[f"tor:{RECEIVER}"].send_signal(signal.SIGSTOP)
         network.run("nft", "delete", "table", "netdev", f"heliostat_tor{RECEIVER}", rack=RECEIVER)
         yield "A receiver has lost its rules", self.lost_once_noticed()
+
+    def lost_in_upgrade(self, program: Path) -> int:
+        """While `cluster restart` takes every process to that program, and `cluster finalize` follows."""
+        for name in self.cluster.nodes.keys() - self.cluster.processes.keys():
+            self.cluster.start(name)
+        self.await_circuits(self.ipv4)
+        self.cluster.install(program)
+        lost = 0
+        for command in ("restart", "finalize"):
+            with subprocess.Popen([program, "cluster", command, "--cluster", self.cluster.folder],
+                                  stdout=subprocess.DEVNULL) as running:
+                while running.poll() is None:
+                    lost += sum(not self.ipv4.arrives(2) for _ in range(8))
+                    time.sleep(0.001)
+                    for name in self.cluster.nodes:
+                        if self.cluster.processes[name].poll() == 0:  # As a supervisor would.
+                            self.cluster.start(name)
+            if running.returncode != 0:
+                raise LabError(f"`cluster {command}` exited with status {running.returncode}")
+        self.await_circuits(self.ipv4)
+        return lost
 
     def lost_once_noticed(self) -> int:
         self.ipv4.await_a_clean_round()

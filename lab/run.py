@@ -31,7 +31,11 @@ def parse_arguments() -> argparse.Namespace:
                             help=f"{text}, from {least} to {most} ({usual})")
     parser.add_argument("--cabled", action="store_true", help="make circuits duplex, and have each cross two devices")
     parser.add_argument("--no-faults", action="store_true", help="only measure circuits and relays")
+    parser.add_argument("--upgrade-to", type=Path, metavar="PROGRAM",
+                        help="also count the datagrams lost in an upgrade to it, such as build/heliostat-next")
     options = parser.parse_args()
+    if options.upgrade_to and (options.no_faults or not options.upgrade_to.is_file()):
+        parser.error("--upgrade-to needs a program, and excludes --no-faults")
     for name, (_, least, most, _) in limits.items():
         if not least <= getattr(options, name) <= most:
             parser.error(f"--{name.replace('_', '-')} must be from {least} to {most}")
@@ -45,6 +49,7 @@ def quantile(rising: list[float], share: float) -> float:
 class Lab:
     def __init__(self, options: argparse.Namespace) -> None:
         self.racks: int = options.racks
+        self.upgrade: Path | None = options.upgrade_to and options.upgrade_to.resolve()
         network.build(self.racks)
         self.cluster = Cluster(options.program.resolve(), options.out.resolve(), self.racks, options.cabled)
         self.cluster.start_devices()
@@ -107,7 +112,7 @@ class Lab:
     def count_losses_at_receivers(self) -> int:
         print(f"\n{'':<32}{'Lost':>8}")
         total = 0
-        for words, lost in Receivers(self.cluster).cases():
+        for words, lost in Receivers(self.cluster).cases(self.upgrade):
             self.cluster.check_alive()
             print(f"{words:<32}{lost:>8}", flush=True)
             total += lost

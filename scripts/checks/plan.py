@@ -124,7 +124,8 @@ def spec() -> Iterator[Job]:
 
 
 def lab() -> Iterator[Job]:
-    for name, options in (("lab", "--seconds 5"), ("lab-cabled", "--cabled --no-faults --seconds 3")):
+    for name, options in (("lab", "--seconds 5 --upgrade-to build/heliostat-next"),
+                          ("lab-cabled", "--cabled --no-faults --seconds 3")):
         yield Job(name, f'HELIOSTAT="$PWD/build/heliostat" scripts/lab {options} --out build/{name}', 8, live=True,
                   after=BUILD, skipped_with=NO_NAMESPACES)
 

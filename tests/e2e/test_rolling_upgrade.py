@@ -14,6 +14,7 @@ import pytest
 from live_support import SMALL_FABRIC, alive, pids, wait_until
 from machines_support import Machines
 from operator_support import Rig
+from test_first_start import READY_PORT, ask
 
 pytestmark = pytest.mark.cores(4)
 
@@ -74,7 +75,7 @@ def cluster(heliostat, binary, tmp_path):
     fabric = SMALL_FABRIC.replace("[consensus]", "[consensus]\nsnapshot_every_kib = 4")
     made = Upgraded(heliostat, binary, tmp_path, fabric=fabric, options=("--gateways", 2))
     made.install(binary)
-    made.start()
+    made.start(options=["--ready-port", str(READY_PORT)])
     try:
         heliostat("cluster", "wait")
         yield made
@@ -87,7 +88,7 @@ def requests_by(cluster, *programs):
     """Issues credentials without pause, and in the end checks that each was done at the first try, and is kept."""
     stop, outcomes = threading.Event(), {}
 
-    def ask():
+    def keep_asking():
         for number, program in enumerate(itertools.islice(itertools.cycle(programs), 240)):
             name = f"c{number}"
             outcomes[name] = cluster.command(program, "credential", "issue", name, "--kind", "viewer", "--out",
@@ -95,7 +96,7 @@ def requests_by(cluster, *programs):
             if stop.wait(0.3):
                 return
 
-    asker = threading.Thread(target=ask)
+    asker = threading.Thread(target=keep_asking)
     asker.start()
     try:
         yield
@@ -226,6 +227,7 @@ def test_a_finalized_cluster_works_and_shuts_the_earlier_release_out(cluster, bi
     assert (releases(status), status["cluster_version"], status["pins"]) == ([new], version, 1)
     assert not any("finalize" in note for note in status["notes"])
     assert "cluster finalize" in cluster.command(later, "history").stdout
+    wait_until(lambda: all(ask(host) == 200 for host in cluster.hosts))
     assert "a later Heliostat" in cluster.command(binary, "status", status=1).stdout
 
     cluster.command(later, "backup", "after.backup")
