@@ -169,6 +169,7 @@ paths:
         - {$ref: "#/components/parameters/src"}
         - {$ref: "#/components/parameters/dst"}
         - {$ref: "#/components/parameters/force"}
+        - {$ref: "#/components/parameters/dry_run"}
         - {$ref: "#/components/parameters/request_id"}
         - {$ref: "#/components/parameters/timeout"}
       responses:
