@@ -59,6 +59,7 @@ class ClusterServe : public Command {
 
   Result<> run() override {
     block_reload_signal();
+    std::vector<int> inherited = open_descriptors();
     if (all_hosts_ && ready_port_)
       return bad_input("--ready-port speaks for one machine, so it excludes --all-hosts");
     cluster_.dials_any_host = false;
@@ -66,7 +67,8 @@ class ClusterServe : public Command {
     SupervisorOptions options{
         .state_folder = data_.empty() ? default_state_folder(cluster) : std::filesystem::absolute(data_),
         .revive = !no_restart_,
-        .arguments = HELIO_TRY(own_arguments())};
+        .arguments = HELIO_TRY(own_arguments()),
+        .kept_descriptors = std::move(inherited)};
     if (all_hosts_) {
       HELIO_TRY(require_keys(cluster, cluster.working_nodes()));
       options.log = options.state_folder / kNodesLogName;

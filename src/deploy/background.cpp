@@ -41,7 +41,7 @@ Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
                             .log = state / kNodesLogName,
                             .arguments = {"cluster", "serve", "--all-hosts", "--cluster", cluster.folder}};
   if (!revive) options.arguments.emplace_back("--no-restart");
-  for (const ReservedPort& port : ports) options.held_ports.push_back(port.holder.get());
+  for (const ReservedPort& port : ports) options.kept_descriptors.push_back(port.holder.get());
   return supervise(cluster, options);
 }
 

@@ -110,7 +110,7 @@ class Supervisor {
     if (!pool_.publish(options_.state_folder)) return;
     say(fmt::format("going on as Heliostat {}", installed->name));
     flush_log();
-    std::vector<int> kept = options_.held_ports;
+    std::vector<int> kept = options_.kept_descriptors;
     kept.push_back(lock_.get());
     if (const Result<> became = become_program(options_.arguments, kept); !became)
       say(became.error().message);

@@ -17,7 +17,7 @@ struct SupervisorOptions {
   bool revive = true;                        // Whether a node that dies is started again.
   std::optional<std::filesystem::path> log;  // The file that standard error appends to, to be kept small.
   std::vector<std::string> arguments;        // With which another release supervises in the same way.
-  std::vector<int> held_ports;               // Descriptors that it inherits.
+  std::vector<int> kept_descriptors;         // For that release: reserved ports, and an earlier one's lock.
 };
 
 // The cluster's folder, without links. One of those may later be pointed at a new share, and the data stays.

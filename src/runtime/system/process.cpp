@@ -154,10 +154,22 @@ Result<std::vector<std::string>> own_arguments() {
   return words;
 }
 
+std::vector<int> open_descriptors() {
+  std::vector<int> numbers;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored))
+    numbers.push_back(std::stoi(entry.path().filename()));
+  // The listing had one of its own.
+  std::erase_if(numbers, [](int number) { return number <= STDERR_FILENO || fcntl(number, F_GETFD) < 0; });
+  return numbers;
+}
+
 Result<> become_program(const std::vector<std::string>& arguments, std::span<const int> kept) {
   std::vector<std::string> command{own_program()};
   std::ranges::copy(arguments, std::back_inserter(command));
-  for (const int descriptor : kept) fcntl(descriptor, F_SETFD, 0);
+  // Asio's sockets would stay open, and a listener among them would keep its port from the new program.
+  for (const int descriptor : open_descriptors())
+    fcntl(descriptor, F_SETFD, std::ranges::count(kept, descriptor) > 0 ? 0 : FD_CLOEXEC);
   sigset_t before;
   pthread_sigmask(SIG_BLOCK, nullptr, &before);
   block_reload_signal();

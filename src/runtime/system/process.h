@@ -59,6 +59,8 @@ std::string describe_wait_status(int status);
 std::filesystem::path own_program();
 // The words that it was started with, after the program's name.
 Result<std::vector<std::string>> own_arguments();
+// Those above the standard streams.
+std::vector<int> open_descriptors();
 // Runs the file at own_program() in place of this one, and returns only if it cannot. The process keeps its
 // children and the descriptors `kept`. Call it from the thread that started the children.
 Result<> become_program(const std::vector<std::string>& arguments, std::span<const int> kept);
