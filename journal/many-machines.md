@@ -76,3 +76,5 @@ The question for that run: with gateways divided and links nearly silent at rest
 - Four programs, three cases and three runs are 36 turns of 33 s, or 20 minutes. A turn cannot be played again on the same machines without preparing anew.
 - The recorder's results are 35 to 50 MB, and the bare loop's are on the first replica's machine. Fetch each of those by itself.
 - The tool has run only on namespaces: never on over 24 machines, or with real lost time. With four gateways on 14 of them, it needed no change.
+
+That run is in [165-machines.md](165-machines.md).
