@@ -76,6 +76,7 @@ And rounds were then 2 s apart, so a delay was forgotten after one round, and th
 
 ## What is left
 
+- On 165 real machines, with 75 hosts of one core, a confirmation's two hops took 4.7 to 7.3 ms at the median, and hosts were short of processor time for their packets. The rival saves a hop and a copy, so it may well win at that size. It has yet to be run there.
 - Hosts leave slow gateways for calm ones, whose connections are still paced as if the load were even.
 - Renewals and their answers are still 320 of a host's messages a second at rest. The questions are 44, about what the gateways' heartbeats were.
   With reports on change too, six hosts of five ToRs each sent and received 535 a second in all, over 8 s, against 3,480 [before](heartbeats.md). That is under a sixth, but the cluster had 8 hosts and 8 gateways, not 865 and 46.
