@@ -37,7 +37,8 @@ That commit also sends demand by two collectors and works around slow switches a
 | p50, calm | 13.4 | 13.3, 15.6, 13.3 | 13.0, 13.0, 13.0 |
 | Processor seconds of a whole turn | | 1,622, 1,588, 1,588 | 1,722, 1,707, 1,707 |
 
-The run of 44 ms was not traced. One run of two gateways with everything stalled dropped 0.01 GB, and no other dropped any. Each turn ended with 130 emulated hosts and 780 ToRs, which overwhelmed the machine under both designs, in all six runs.
+The run of 44 ms was not traced. It had stalled one collector and three gateways for frames, and none for control. No run of that row with two gateways stalled more than two of the seven for control; three are stalled only in virtual time.
+One run of two gateways with everything stalled dropped 0.01 GB, and no other dropped any. Each turn ended with 130 emulated hosts and 780 ToRs, which overwhelmed the machine under both designs, in all six runs.
 
 **At 66 hosts the rival is a little faster:** 0.3 ms at p50, and about 0.6 at p99. On real machines, where a hop takes 1.2 ms or more, it should gain more. It was not kept, for what it costs as hosts grow. These are by arithmetic, at 45 µs a packet.
 
