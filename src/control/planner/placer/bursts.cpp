@@ -127,7 +127,9 @@ bool Bursts::expects_more(Time now) const {
 // have been heard, or the rows have stopped coming, or the board has nothing else to do.
 void Bursts::place(Effort& effort, Plan& plan) {
   const Fabric& fabric = board_.fabric();
-  const std::size_t rows = new_rows();
+  // Past this, a stage takes longer to plan than to commit, so the first needs should not wait for the last.
+  constexpr std::size_t kMostRowsAStage = 3072;
+  const std::size_t rows = std::min(new_rows(), kMostRowsAStage);
   // Quick turns see a slice in several parts.
   if (effort.now >= counted_from_ + fabric.control.batch / 2) {
     counted_from_ = effort.now;
@@ -138,7 +140,8 @@ void Bursts::place(Effort& effort, Plan& plan) {
   if (is_slice) last_slice_ = effort.now;
   if (rows > 0) {
     rows_of_burst_ += rows;
-    placer_->read(inbox_.rows(), std::exchange(rows_read_, inbox_.rows().size()), effort);
+    placer_->read(inbox_.rows(), rows_read_, rows_read_ + rows, effort);
+    rows_read_ += rows;
     placer_->fit(is_slice, effort);
   }
   if (!expects_more(effort.now) || (has_caught_up_ && !is_slice)) placer_->swap(inbox_.circuits(), effort);

@@ -24,7 +24,7 @@ class MaskPlacer final : public Placer {
         stage_(kUsualItemsATor * board.fabric().tors) {}
 
   void begin(Effort& effort) override;
-  void read(const DemandRows& rows, std::size_t from, Effort& effort) override;
+  void read(const DemandRows& rows, std::size_t from, std::size_t end, Effort& effort) override;
   void fit(bool much_has_changed, Effort& effort) override;
   void swap(std::int64_t unheard, Effort& effort) override;
   [[nodiscard]] bool awaits_swaps(Time now) const override {

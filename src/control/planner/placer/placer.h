@@ -21,8 +21,7 @@ class Placer {
 
   // The board must have been reviewed, and have nothing drafted.
   virtual void begin(Effort& effort) = 0;
-  // Reads the rows from `from` on.
-  virtual void read(const DemandRows& rows, std::size_t from, Effort& effort) = 0;
+  virtual void read(const DemandRows& rows, std::size_t from, std::size_t end, Effort& effort) = 0;
   // Both add to the stage. A need that fails is kept, but swap() soon gives up on it until much has changed.
   // The board has yet to hear of `unheard` circuits of earlier stages.
   virtual void fit(bool much_has_changed, Effort& effort) = 0;

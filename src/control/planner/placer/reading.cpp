@@ -129,14 +129,14 @@ template <class Mask>
 }
 
 template <class Mask>
-void MaskPlacer<Mask>::read(const DemandRows& rows, std::size_t from, Effort& effort) {
+void MaskPlacer<Mask>::read(const DemandRows& rows, std::size_t from, std::size_t end, Effort& effort) {
   const std::size_t known = needs_;
-  for (std::size_t at = from; at < rows.size(); ++at) {
-    prefetch_line(sides_[sender(rows.heads[std::min(at + kAhead, rows.size() - 1)].src)]);
+  for (std::size_t at = from; at < end; ++at) {
+    prefetch_line(sides_[sender(rows.heads[std::min(at + kAhead, end - 1)].src)]);
     const RowView row = rows[at];
     read(row.src, row.remainder, row.pairs);
   }
-  effort.work += kWorkPerRowRead * static_cast<std::int64_t>(rows.size() - from);
+  effort.work += kWorkPerRowRead * static_cast<std::int64_t>(end - from);
   add_to_receivers(known);
   find_needs(known, effort);
 }
@@ -174,7 +174,7 @@ void MaskPlacer<Mask>::find_needs(std::size_t from, Effort& effort) {
 
 template void MaskPlacer<std::uint16_t>::begin(Effort&);
 template void MaskPlacer<std::uint64_t>::begin(Effort&);
-template void MaskPlacer<std::uint16_t>::read(const DemandRows&, std::size_t, Effort&);
-template void MaskPlacer<std::uint64_t>::read(const DemandRows&, std::size_t, Effort&);
+template void MaskPlacer<std::uint16_t>::read(const DemandRows&, std::size_t, std::size_t, Effort&);
+template void MaskPlacer<std::uint64_t>::read(const DemandRows&, std::size_t, std::size_t, Effort&);
 
 }  // namespace heliostat::planning
