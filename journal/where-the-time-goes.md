@@ -93,7 +93,7 @@ The tail of `squeeze` has not moved: it was 13.3 ms, and is 14. On `drift`, the 
 
 ### What stands in the way
 
-- **`squeeze`:** a burst's last need is planned 13.5 to 15.7 ms after the 90%, even with almost nothing withheld, and it evicts. Planning the 90% sooner left that gap as it was. It is a little over one dark time, so these needs may wait for an earlier move to end. That is a guess.
+- **`squeeze`:** a burst's last need is planned 13.5 to 15.7 ms after the 90%, even with almost nothing withheld, and it evicts. Planning the 90% sooner left that gap as it was. It is a little over one dark time, so these needs may wait for an earlier move to end. That was a guess, and [was right](bugs/4441-a-bursts-last-needs-waited-a-dark-time.md).
 - **`shift`:** the planner's one thread takes until 4.5 to 5.3 ms to plan 90% of a burst, where the limit allows about 1, and runs for 78 to 87% of that time. Nine in ten of the last needs then evict. A typical commit takes 1.7 to 2.0 ms, where a sync alone takes 0.25.
 - **`drift`:** the mirror is 10 ms of 11.3. At p99, no other hop takes over 0.7 ms. The leader's loop is busy for 82 to 84% of the time, and hosts wait for a core for 16 to 19% of theirs.
 

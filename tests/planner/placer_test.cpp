@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 #include "planner/support/exact_bound.h"
-#include "planner/support/rig.h"
+#include "planner/support/random_demand.h"
 
 namespace heliostat {
 namespace {
@@ -204,6 +204,49 @@ TEST_P(PlacerTest, BurstsThatUndoEachOtherAndAPauseBetweenThemLeaveEveryPairServ
   }
   rig_->report(rows);
   rig_->run(500ms);
+  EXPECT_EQ(circuits_lacking(*rig_), 0);
+}
+
+// The planner checks that the board's draft agrees with each of the placer's stages.
+TEST_P(PlacerTest, BurstsAmidFaultsPinsAndGuessesEndWithEveryPairServed) {
+  start(fabric());
+  Random random(static_cast<std::uint64_t>(GetParam()));
+  std::vector<Observation> repairs;
+  for (int round = 0; round < 150; ++round) {
+    const Rig::Link link = any_link(random, rig_->fabric());
+    const SpineId spine = rig_->spine(link.spine);
+    const TorId tor(link.src);
+    const auto observe = [&](double chance, Observation fault, Observation repair) {
+      if (!random.chance(chance)) return;
+      rig_->planner().observe(std::move(fault));
+      repairs.push_back(std::move(repair));
+    };
+    observe(0.1, seen::Stale{tor, true}, seen::Stale{tor, false});
+    observe(0.05, seen::Gone{rig_->now(), tor}, seen::Stale{tor, false});
+    observe(0.03, seen::Usable{spine, false}, seen::Usable{spine, true});
+    observe(0.03, seen::Stalled{spine, true}, seen::Stalled{spine, false});
+    observe(0.2, seen::FailedPort{spine, {tor, true}, true}, seen::FailedPort{spine, {tor, true}, false});
+    observe(0.5, seen::Expected{{{tor, TorId(link.dst), 1, 90}}}, seen::Expected{{{tor, TorId(link.dst)}}});
+    if (random.chance(0.05)) rig_->pin({link});
+    rig_->run(random.between(1us, random.chance(0.3) ? 25'000us : 300us));
+    traffic_.redraw(1 + random.below(4));
+    std::vector<DemandRow> rows = traffic_.rows();
+    for (DemandRow& row : rows) {
+      for (PairDemand& pair : row.pairs) {
+        if (random.chance(0.03)) pair.rate = Rate(random.between(1'000, 250'000));
+        if (random.chance(0.01)) pair.share = 60;
+      }
+    }
+    for (std::size_t first = 0; first < rows.size(); first += 64) {
+      rig_->report(std::span(rows).subspan(first, 64));
+      rig_->run(random.between(0us, 200us));
+    }
+    if (round % 10 != 9) continue;
+    for (Observation& repair : std::exchange(repairs, {})) rig_->planner().observe(std::move(repair));
+  }
+  rig_->pin({});
+  rig_->report(traffic_.rows());
+  rig_->run(1s);
   EXPECT_EQ(circuits_lacking(*rig_), 0);
 }
 

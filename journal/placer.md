@@ -1,0 +1,90 @@
+# A placer that goes ahead of the board
+
+## The problem
+
+Live at 4,096 ToRs, the last stage of a burst was planned 5 to 6 ms after it began, and the planner's thread computed for most of that time. And every burst of `squeeze` had a few needs that were planned 14 ms late.
+
+All times below are the planner's alone, on one core of an Intel Xeon under a load average of 35 to 50. The harness is `need_bench` fed with a generated trace of 1.2 s, in slices of 1,024 rows and with cold caches.
+It counts from the first row until 97% of the burst is staged, swaps included. Whole runs differed twofold, so cells are the tenth percentile of 24 bursts, from the two programs side by side. **No live run was timed for this entry.**
+
+| Before, µs | Storing rows, and peaks | Review, queue, fits and flush | Swaps | All |
+|---|---|---|---|---|
+| `squeeze`, 9,000 needs | 430 | 1,150 | 610 | 2,230 |
+| `shift`, 24,500 needs | 430 | 1,990 | 60 | 2,520 |
+
+A need of `shift` took 820 instructions, and was copied through seven lists. No one place was slow.
+
+## Options
+
+| Design | `squeeze`, µs | `shift`, µs | Kept |
+|---|---|---|---|
+| Records of changed pairs, found in the planner, with a review of only those | A fifth slower | Two fifths slower | No |
+| That, with the records of a slice in one list, items filled field by field, far ends written in batches, and a receiver's load bounded by its ports' prices | 2,010 | 2,630 | No: [the patch](paths/changed-pairs.patch) |
+| Records found on the leader's loop | By arithmetic, 350 less in the planner and 150 more on the loop | | Not built: the loop is as busy in a burst |
+| **A placer that reads whole rows, on a table of its own. The board follows afterwards** | 1,290, against 2,380 | 1,330, against 2,520 | Yes |
+
+The first two rows were tried because a probe had placed a need in 50 to 80 ns from such records. But its records were free. Finding them means reading the old row, which costs what they then save.
+**The port table already is the old state.** Comparing a row's receivers with a side's sixteen peers gives both the circuits that have fallen idle and the pairs that lack one, with no old row and no record.
+The gain comes from what is put off: storing the row, its peaks, prices, the draft, and far ends.
+
+Of the placer's time, copying the rows takes about 130 µs, and copying the ports 150. So a need of `shift` costs 43 ns without those and 54 with them. One of `squeeze` costs 110 and 140, of which swaps are about a third.
+
+## The design
+
+- Rows wait in an inbox until the next plan. A sample of 24 says whether they are a burst.
+- The placer copies the board's ports into masks, and stages the needs of each slice as it comes.
+- Its stages go into the same inbox. In the turns between, the board takes in rows and stages in order, as if it had made the moves itself. It checks that its own draft gives as many changes.
+- The board makes no move until it has caught up. Any claim, fault or question ends the burst at once. So the advisers never see a delayed view, and one thread gives the same plans in rehearsal as live.
+- A swap asks `Room` with upper bounds on what both sides lack. They start from the ledger, and rise with each row.
+- A side whose needs exceed its spare ports is left to the front, which puts the heaviest first.
+
+## What it costs
+
+| `need_bench` at 1,024 ToRs, in instructions | Before | After |
+|---|---|---|
+| Until 97% of a `shift` is staged | 5.0 million | 3.0 million |
+| All of the planner's work, for a need of `shift` | 2,430 | 2,740 |
+| The same for `drift`, whose rows pass through the inbox | 6,670 | 7,070 |
+| Until 97% of a `squeeze` is staged | 7.6 million | **9.2 million** |
+
+Many pairs of that bench's `squeeze` are brief, so 5% of its needs are held down for a millisecond or so. The bench's clock stands still through a burst, so those wait until the board has caught up. With a running clock the placer meets them once their wait is over.
+In time, that figure fell even so: from 5.6 to 6.9 ms, to 3.6 to 5.1. The limits in `test_planner_cost.py` were raised for the second row and the last.
+
+Rehearsed at 4,096 ToRs, `squeeze` lit 217,282 circuits against 217,214, and missed 4.31% of the bytes against 4.30%. At 16,384 it lit 0.3% more, and `shift` missed 6.11% against 5.95%. At 512 ToRs, `bursts`, `noisy` and `training` gave the same figures as before, and so did `bench/overload`.
+`bench/search` was behind the older program on none of 60 seeds, but its fabrics are mostly too small for a burst.
+
+The front and the placer now each have a fit and a swap. The front's stay for single needs, duplex links and cablings, and so do its rules for a burst and the backlog. **Nothing was deleted.**
+
+## Rehearsed
+
+By the fast engine, one seed, with p50 / p99 / p99.9 in ms. The placer's units are set near its measured cost. The front's are still about a third of theirs, which flatters *before*.
+
+| | ToRs | Before | After |
+|---|---|---|---|
+| `squeeze` | 4,096 | 11.1 / 13.6 / 22.1 | 11.1 / 13.4 / 18.9 |
+| `shift` | | 12.4 / 13.7 / 13.8 | 12.5 / 13.6 / 13.6 |
+| `drift` | 16,384, with `buffer_mib = 512` | 11.1 / 13.7 / 16.0 | The same |
+| `squeeze` | | 11.3 / 20.4 / 29.3 | 11.3 / 17.8 / 22.7 |
+| `shift` | | 15.7 / 18.9 / 19.0 | 15.9 / 18.7 / 18.8 |
+
+## The tail of `squeeze`
+
+The late needs were 0.6% of a burst, so they never set p99. [They waited for room](bugs/4441-a-bursts-last-needs-waited-a-dark-time.md), and a quarter as many still do.
+
+## What failed, and wrong guesses
+
+- I expected a record to cost a dozen instructions. Assigned whole, g++ built it on the stack from narrow fields and read it back in wider pieces, which stalls. Finding records then took longer than all of the old intake.
+- Bounding a receiver's load by its ports' prices cost as much as it saved. Prices may be a ninth too high, so the bound failed just where room was tight.
+- At first the board followed only in turns that staged nothing. Single needs never stop, so it starved, and the burst's leftovers waited a whole flight time.
+- Then it followed in short turns, each with a small stage. Every stage is a message to each switch, so catching up took 6 ms. Long turns, once the slices have ended, made that 3 to 4.
+- One stage for all rows at hand took the rehearsed p50 of `shift` at 16,384 ToRs from 15.7 to 17.3 ms. A stage now has 3,072 rows at most.
+- A row that came twice counted its need twice at the receiver, which then looked short of ports.
+- An empty call of `set_demand` once made an entry in the inbox, so a caller that makes one each turn never saw the board catch up.
+
+## What stands in the way
+
+- **Live figures are unknown.** On a busy machine at 1,024 ToRs, `perf` showed the leader's loop spending about as much on a row as the planner did: decoding, peaks, and copies for the planner and the forecaster. That is now the longer half of the pipeline.
+  The loop's peaks could wait too, if it only appended the old row to a list.
+- Duplex links and cablings do not use the placer.
+- At 16,384 ToRs, `drift` has no bursts, and its p99 is unchanged. The advisers' accounts cost over a microsecond a need.
+- A need that fits only on a slow spine goes there. A swap could often avoid that.
