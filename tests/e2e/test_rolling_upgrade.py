@@ -142,6 +142,9 @@ def releases(status):
 
 def test_an_upgrade_rolls_under_traffic_and_so_does_going_back(cluster, binary, later):
     (old, version), (new, _) = version_of(binary), version_of(later)
+    (cluster.root / "pairs.csv").write_text("src,dst,gbps\n0,5,50\n")
+    cluster.command(binary, "reservation", "make", "job", "pairs.csv", "--ttl", 3600)
+    cluster.command(binary, "drain", "--spine", 7, "--tor", 9)
     with traffic_from(cluster, binary), requests_by(cluster, later, binary):
         cluster.install(later)
         # An emulated ToR loses its own traffic when it restarts, so those come last.
@@ -165,6 +168,8 @@ def test_an_upgrade_rolls_under_traffic_and_so_does_going_back(cluster, binary, 
         cluster.command(binary, "cluster", "restart")
         back = cluster.status(binary, lambda status: not status["missing"])
         assert releases(back) == [old] and back["dark_link_packets"] == 0
+        assert [each["tor"] for each in back["drains"]] == [9]
+        cluster.status(binary, lambda status: [job["dark"] for job in status["reservations"] or []] == [0])
         wait_until(lambda: cluster.supervisors_run(binary))
     cluster.command(binary, "restore", "by-the-later.backup", "--undo-later")
     assert "already" in cluster.command(binary, "cluster", "finalize").stdout
@@ -286,8 +291,10 @@ def test_a_supervisor_follows_the_upgrade_and_still_calls_a_spare(installed, lat
         name for name in before if name.startswith("collector:")}
 
     installed("cluster", "restart")
-    assert "controller:3" in installed("cluster", "finalize").stderr
     rig = Rig(installed, later, folder)
+    installed("drain", "--spine", 7)
+    rig.kill("switch:7")
+    assert "controller:3, controller:4, switch:7" in installed("cluster", "finalize").stderr
     rig.kill("controller:0")
     rig.status_when(lambda status: status["healthy"] and 0 not in [each["id"] for each in status["replicas"]])
     running = pids(folder)
@@ -301,10 +308,14 @@ def test_a_new_cluster_begins_at_its_releases_version(installed, later):
     assert json.loads(installed("status", "--json").stdout)["cluster_version"] == version_of(later)[1]
 
 
-def test_a_program_that_does_not_run_stops_the_restart_before_it_begins(installed, binary, tmp_path):
+def test_a_program_that_could_not_join_stops_the_restart_before_it_begins(installed, binary, tmp_path):
     installed("up", "--fabric", "f.toml")
     before = pids(tmp_path / "heliostat-cluster")
-    install(shutil.which("false"), installed.link)
-    done = subprocess.run([binary, "cluster", "restart"], cwd=tmp_path, capture_output=True, text=True)
-    assert done.returncode == 1 and "would not come back" in done.stderr and "damaged" in done.stderr
+    far_ahead = tmp_path / "far-ahead"
+    far_ahead.write_text(f"#!/bin/sh\necho release 9.0.0 newest_cluster_version {version_of(binary)[1] + 2}\n")
+    far_ahead.chmod(0o755)
+    for program, cause in [(shutil.which("false"), "damaged"), (far_ahead, "one release at a time")]:
+        install(program, installed.link)
+        done = subprocess.run([binary, "cluster", "restart"], cwd=tmp_path, capture_output=True, text=True)
+        assert done.returncode == 1 and "would not come back" in done.stderr and cause in done.stderr
     assert pids(tmp_path / "heliostat-cluster") == before
