@@ -112,9 +112,10 @@ class PlayedSwitch {
 };
 
 void move_circuits(benchmark::State& state) {
-  const Fabric fabric;
-  const Site site(fabric, {.tors = fabric.tors, .hosts = 8});
-  const auto moves = static_cast<std::size_t>(state.range(0));
+  Fabric fabric;
+  fabric.tors = static_cast<std::size_t>(state.range(0));
+  const Site site(fabric, {.tors = fabric.tors, .hosts = std::max<std::size_t>(8, fabric.tors / 1024)});
+  const auto moves = static_cast<std::size_t>(state.range(1));
   std::vector<PlayedSwitch> switches;
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware))
     switches.emplace_back(site, spine).confirmed = 0;
@@ -141,7 +142,7 @@ void move_circuits(benchmark::State& state) {
     state.counters[fmt::format("{}_ns", kPhases[phase])] = per_move(spent[phase]);
   state.counters["in_all_ns"] = per_move(in_all);
 }
-BENCHMARK(move_circuits)->Arg(32)->Arg(1500)->Iterations(50);
+BENCHMARK(move_circuits)->Args({4096, 32})->Args({4096, 1500})->Args({16384, 6000})->Iterations(50);
 
 }  // namespace
 }  // namespace heliostat

@@ -1,6 +1,12 @@
 #include "agents/switch/mover.h"
 
 namespace heliostat {
+namespace {
+
+constexpr std::size_t kSparsestOrdered =
+    16;  // With fewer than one port in so many, order saves no cache miss.
+
+}  // namespace
 
 Mover::Mover(const Site& site, SpineId spine, const SwitchDrivers& drivers, HostSessions& sessions)
     : site_(site),
@@ -22,14 +28,6 @@ Mover::Mover(const Site& site, SpineId spine, const SwitchDrivers& drivers, Host
   prepared_.prefetch(src);
 }
 
-// A port that is about to move also looks at the one that has its receiver.
-[[gnu::always_inline]] inline void Mover::prefetch_for_step(TorId src) const {
-  prefetch(src);
-  const TorId dst = target_.dst_of(src) != kNoTor ? target_.dst_of(src) : prepared_.matching().dst_of(src);
-  if (const TorId rival = dst == kNoTor ? kNoTor : mirrors_.src_of(dst); rival != kNoTor && rival != src)
-    prefetch(rival);
-}
-
 Time Mover::retarget(Time now, const SwitchCommand& command) {
   // A whole matching stands for every epoch that was missed.
   first_epoch_ = command.whole ? last_epoch_.next() : command.stamp.epoch;
@@ -40,14 +38,9 @@ Time Mover::retarget(Time now, const SwitchCommand& command) {
     for (const Change& change : command.changes) wanted.connect(change.src, change.dst);
     for (const TorId src : wanted.tors()) began = std::min(began, aim(now, src, wanted.dst_of(src)));
   } else {
-    const auto load = [&](const Change& change) {
-      prefetch(change.src);
-      const TorId displaced = change.dst == kNoTor ? kNoTor : target_.src_of(change.dst);
-      if (displaced != kNoTor) prefetch_port(ports_, displaced);
-    };
-    for_each_ahead<kPortsAhead>(command.changes, load, [&](const Change& change) {
-      began = std::min(began, aim(now, change.src, change.dst));
-    });
+    for_each_ahead<kPortsAhead>(
+        command.changes, [&](const Change& change) { prefetch(change.src); },
+        [&](const Change& change) { began = std::min(began, aim(now, change.src, change.dst)); });
   }
   if (!command.blackout) return began;
   for (const TorId src : target_.tors()) {
@@ -168,7 +161,8 @@ void Mover::advance(Time now, Authority authority) {
   rests_.expire(now);
   if (now >= moves_from_) awaiting_leases_.drain([&](TorId src) { to_step_.add(src); });
   const auto step_all = [&] {
-    drain_ahead(to_step_, [&](TorId src) { prefetch_for_step(src); }, [&](TorId src) { step(now, src); });
+    if (to_step_.size() > ports_.size() / kSparsestOrdered) put_steps_in_order();
+    drain_ahead(to_step_, [&](TorId src) { prefetch(src); }, [&](TorId src) { step(now, src); });
   };
   do {  // An emulated device may answer at once.
     device_.poll(now);
@@ -183,6 +177,15 @@ void Mover::advance(Time now, Authority authority) {
     awaiting_fibre_.drain([&](TorId src) { to_step_.add(src); });
     step_all();
   } while (device_.flush(now, authority));
+}
+
+// A burst then reads each table from front to back, and so do the device and the hosts that hear of it.
+void Mover::put_steps_in_order() {
+  to_step_.drain([&](TorId src) { in_order_.add(src); });
+  in_order_.keep_if([&](TorId src) {
+    to_step_.add(src);
+    return false;
+  });
 }
 
 // Whatever has happened to one direction of a link concerns the other.

@@ -104,13 +104,13 @@ class Mover : public SessionListener {
   };
 
   void prefetch(TorId src) const;
-  void prefetch_for_step(TorId src) const;
   Time aim(Time now, TorId src, TorId dst);
   void unsettle(Time now, TorId src);
   void count_as_moving(Port& port);
   void settle(TorId src, Progress progress);
   void list_unfinished(Time now, SwitchStatus& status);
   void step(Time now, TorId src);
+  void put_steps_in_order();
   void step_far_ends();
   void step_connected_port(Time now, TorId src, TorId dst);
   void step_free_port(Time now, TorId src);
@@ -147,7 +147,8 @@ class Mover : public SessionListener {
   WorkList<TorId> to_step_;
   WorkList<TorId> awaiting_leases_;  // Those of earlier boots.
   WorkList<TorId> awaiting_fibre_;
-  OrderedPorts unfinished_;  // Has every port that the next status must list.
+  OrderedPorts unfinished_;               // Has every port that the next status must list.
+  OrderedPorts in_order_{ports_.size()};  // Empty between calls.
   std::unique_ptr<SpineView> view_;
   SpineView& device_ = *view_;
   const Matching& mirrors_ = view_->matching();

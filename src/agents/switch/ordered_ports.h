@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/dynamic_bitset.hpp>
+#include <bit>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -10,21 +11,28 @@ namespace heliostat {
 // from front to back.
 class OrderedPorts {
  public:
-  explicit OrderedPorts(std::size_t ports) : bits_(ports) {}
+  explicit OrderedPorts(std::size_t ports) : words_((ports + kBits - 1) / kBits) {}
 
-  void add(TorId port) { bits_.set(port.value); }
-  [[nodiscard]] bool contains(TorId port) const { return bits_.test(port.value); }
+  void add(TorId port) { words_[port.value / kBits] |= bit(port.value); }
+  [[nodiscard]] bool contains(TorId port) const {
+    return (words_[port.value / kBits] & bit(port.value)) != 0;
+  }
 
-  // Removes those for which `keep(port)` is false.
+  // Removes those for which `keep(port)` is false. That must add none.
   void keep_if(auto&& keep) {
-    for (std::size_t at = bits_.find_first(); at != Bits::npos; at = bits_.find_next(at))
-      bits_.set(at, keep(TorId(at)));
+    for (std::size_t at = 0; at < words_.size(); ++at) {
+      for (std::uint64_t left = words_[at]; left != 0; left &= left - 1) {
+        const std::size_t port = (at * kBits) + std::countr_zero(left);
+        if (!keep(TorId(port))) words_[at] &= ~bit(port);
+      }
+    }
   }
 
  private:
-  using Bits = boost::dynamic_bitset<std::uint64_t>;
+  static constexpr std::size_t kBits = 64;
+  static std::uint64_t bit(std::size_t port) { return std::uint64_t{1} << (port % kBits); }
 
-  Bits bits_;
+  std::vector<std::uint64_t> words_;
 };
 
 }  // namespace heliostat
