@@ -756,7 +756,8 @@ TEST_F(KilledInAMove, OnlyThePortsOfItsSetWait) {
   for (const Path path : forwarded()) EXPECT_EQ(path.a, kBystander.src);
 
   // The wait outlasts a second end, of either kind.
-  EXPECT_THAT(PortMarks::read(marks_.back()), testing::Contains(SwitchPort{kMoved.dst, true}));
+  const std::vector<SwitchPort> inherited{{kCircuit.src, false}, {kCircuit.dst, true}, {kMoved.dst, true}};
+  await(*driver, [&](const DeviceNews& /*news*/) { return PortMarks::read(marks_.back()) == inherited; });
   driver.reset();
   EXPECT_EQ(memo(), "");
 }

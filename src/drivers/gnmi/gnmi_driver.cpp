@@ -290,7 +290,7 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   void take_over_marks() {
-    for (const SwitchPort port : inherited_) marks_.mark(port);
+    for (const SwitchPort port : inherited_) marks_.mark(PortMarks::Kind::kInherited, port);
     session_->freeze(inherited_);
     vouched_as_ = authority_;
     stops_->vouch_for_marks(device_, authority_, marks_);
@@ -367,7 +367,7 @@ class GnmiDriver final : public SwitchDriver {
     const bool moves = !changes.empty();
     session_->set_sent(now);
     if (moves) claim_.note_set(now, now);
-    session_->visit_ports_of_set([&](SwitchPort port) { marks_.mark(port); });
+    session_->visit_ports_of_set([&](SwitchPort port) { marks_.mark(PortMarks::Kind::kOwn, port); });
     sets_unfinished_ += 2;  // Its start and its answer, in either order.
     starting_set_ = true;
     const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet,
@@ -413,9 +413,11 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   void clear_marks_if_at_rest(Time now) {
-    if (session_ && session_->set_sent_at() == kNever && session_->rests_until() == kLongAgo &&
-        !session_->has_frozen_ports() && claim_.at_rest(now))
-      marks_.clear();
+    if (!session_ || session_->set_sent_at() != kNever || session_->rests_until() != kLongAgo ||
+        !claim_.at_rest(now))
+      return;
+    marks_.clear(PortMarks::Kind::kOwn);
+    if (!session_->has_frozen_ports()) marks_.clear(PortMarks::Kind::kInherited);
   }
 
   void finish_set() {

@@ -20,33 +20,39 @@ class PortMarks {
   [[nodiscard]] bool kept() const { return !bytes_.empty(); }
   [[nodiscard]] std::size_t offset() const { return offset_; }
 
-  void mark(SwitchPort port) {
+  // A port's marks of the two kinds come and go independently.
+  enum class Kind : std::uint8_t { kOwn, kInherited };
+
+  void mark(Kind kind, SwitchPort port) {
     if (!kept()) return;
     std::uint8_t& byte = bytes_[port.tor.value];
-    if (byte == 0) marked_.push_back(port.tor);
-    byte |= bit_of(port.receives);
+    if ((byte & bits_of(kind)) == 0) marked(kind).push_back(port.tor);
+    byte |= bits_of(kind) & bits_of_side(port.receives);
   }
-  void clear() {
-    for (const TorId tor : marked_) bytes_[tor.value] = 0;
-    marked_.clear();
+  void clear(Kind kind) {
+    for (const TorId tor : marked(kind)) bytes_[tor.value] &= ~bits_of(kind);
+    marked(kind).clear();
   }
 
   static std::vector<SwitchPort> read(std::span<const std::uint8_t> bytes) {
     std::vector<SwitchPort> ports;
     for (std::size_t tor = 0; tor < bytes.size(); ++tor) {
       for (const bool receives : {false, true}) {
-        if ((bytes[tor] & bit_of(receives)) != 0) ports.push_back({TorId(tor), receives});
+        if ((bytes[tor] & bits_of_side(receives)) != 0) ports.push_back({TorId(tor), receives});
       }
     }
     return ports;
   }
 
  private:
-  static std::uint8_t bit_of(bool receives) { return receives ? 2 : 1; }
+  static unsigned bits_of(Kind kind) { return kind == Kind::kOwn ? 0b0011 : 0b1100; }
+  static unsigned bits_of_side(bool receives) { return receives ? 0b1010 : 0b0101; }
+  std::vector<TorId>& marked(Kind kind) { return kind == Kind::kOwn ? own_ : inherited_; }
 
   std::span<std::uint8_t> bytes_;
   std::size_t offset_ = 0;
-  std::vector<TorId> marked_;
+  std::vector<TorId> own_;
+  std::vector<TorId> inherited_;
 };
 
 }  // namespace heliostat
