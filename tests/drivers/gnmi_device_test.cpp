@@ -1,5 +1,6 @@
 // The driver and the emulated device, with their threads but without gRPC between them.
 #include "emulation/device/gnmi_device.h"
+#include "agents/switch/device_view.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -722,7 +723,7 @@ class KilledInAMove : public DriverAndDevice {
  protected:
   static constexpr PortSetting kBystander{TorId(4), TorId(5)};
 
-  std::unique_ptr<SwitchDriver> restart() {
+  std::unique_ptr<SwitchDriver> kill_and_claim() {
     power_on();
     auto earlier = claim_and_light_with_marks();
     expect_to_light(*earlier, kBystander);
@@ -731,7 +732,10 @@ class KilledInAMove : public DriverAndDevice {
     begin_move(*earlier);
     kill(earlier);
     mishaps_.sets_hang = false;
-    auto driver = claim(kNew);
+    return claim(kNew);
+  }
+  std::unique_ptr<SwitchDriver> restart() {
+    auto driver = kill_and_claim();
     const DeviceNews first = await(*driver, has_contents);
     EXPECT_THAT(*first.contents, ElementsAre(kCircuit, kBystander));
     EXPECT_THAT(*first.failed, ElementsAre(SwitchPort{kCircuit.src, false}, SwitchPort{kCircuit.dst, true},
@@ -768,6 +772,24 @@ TEST_F(KilledInAMove, ACircuitThatItsSetNeverMovedIsUsedAgainWithoutGoingDark) {
   forwarded();
   await_thaw(*driver);
   expect_to_light(*driver, kCircuit, kNew);
+  EXPECT_TRUE(forwarded_empty());
+}
+
+// Bug 4621. The view sets a circuit once for each of its ports that works again.
+TEST_F(KilledInAMove, ThatHoldsUnderTheAgentsViewOfTheDeviceToo) {
+  settings_.timeout = 1s;
+  const auto driver = kill_and_claim();
+  WorkList<TorId> changed(fabric_.tors);
+  DeviceView view(fabric_, fabric_.tors, *driver, changed);
+  forwarded();
+  bool was_frozen = false;
+  for (int tries = 0; tries < 60'000 && !view.lit(clock_now(), kCircuit.src); ++tries) {
+    view.poll(clock_now());
+    view.flush(clock_now(), kNew);
+    was_frozen |= !view.failed().empty();
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_TRUE(was_frozen && view.lit(clock_now(), kCircuit.src));
   EXPECT_TRUE(forwarded_empty());
 }
 

@@ -166,15 +166,19 @@ void DeviceView::take_failed(std::vector<SwitchPort> failed) {
   std::vector<SwitchPort> flipped;
   std::ranges::set_symmetric_difference(failed_, failed, std::back_inserter(flipped));
   failed_ = std::move(failed);
+  // Once each, though both ports of a circuit may have flipped: a second setting would move it again.
+  WorkList<TorId> senders(ports_.size());
   for (const SwitchPort port : flipped) {
     failures_changed_ = true;
     news_.notes.push_back(port_name(port) +
                           (std::ranges::binary_search(failed_, port) ? " has failed" : " works again"));
     const TorId src = port.receives ? matching_.src_of(port.tor) : port.tor;
-    if (src == kNoTor) continue;
+    if (src != kNoTor) senders.add(src);
+  }
+  senders.drain([&](TorId src) {
     darken(src);
     if (in_contact_ && can_light(src)) send(src);
-  }
+  });
 }
 
 std::string DeviceView::port_name(SwitchPort port) const {
