@@ -31,6 +31,29 @@ The sure share is the level at which the links, each cut to it, fill the core.
 Two shortcuts compared the busiest ToR with the one speed: the link model's running sums, and the fast engine's test for receivers that could lack room. The slowest speed in its place would have been right, but a fast rack would then
 always have looked full. So the first keeps a maximum for each speed, and the second takes each rack's extra speed off its load.
 
+## Circuits of several speeds
+
+A circuit runs at the speed of its slower end. Emulation, reservations, forecasts and the score ask the fabric for each pair's speed. The planner was the choice, as it prices a port by its traffic in 14 bits, where 8,192 stood for one link.
+
+| Option | Verdict |
+|---|---|
+| Price each circuit by how full it is | Hardly a line changes. But a full slow circuit would evict a fast one that carries three times as much, and every conversion back to a rate would be wrong |
+| Wider prices | Sixteen ports would no longer fit one vector register |
+| **8,192 stands for the fastest circuit, and each pair's claim has the size of its own** | Chosen. The slowest then have fewer steps, so speeds may differ by at most eight times |
+
+The planner also reckons the traffic of all dark circuits as their number times a link. I first took the fastest speed for that everywhere. One fast rack among 64 then made it light fillers all over the fabric.
+Where that sum only decides on fillers, it now takes the racks' mean speed. Where it guards against drops, it keeps the fastest. This is a second of `drift` at 64 ToRs, seed 77, by the fast engine, before bursts had a placer of their own:
+
+| Fabric | p99, ms | Moves a need | Direct share |
+|---|---|---|---|
+| No classes | 11.29 | 1.05 | 0.934 |
+| One rack at 800 Gb/s, by the fastest speed | 11.88 | 1.98 | 0.941 |
+| The same, by the mean | 11.63 | 1.06 | 0.934 |
+| Half of the racks with four times the traffic among them, and no class | Never met | 1.15 | 0.803 |
+| The same, with those at 400 Gb/s | 11.70 | 1.06 | 0.935 |
+
+I did not trace the 0.3 ms that the one fast rack still cost. With the new placer, at 256 ToRs, it costs nothing on `drift` or `shift`. Several of the planner's margins are shares of the fastest circuit, and so are wider for slow pairs.
+
 ## Older files
 
 The classes are one more entry among a cluster's settings, a checksum of ports and speeds. It is left out if no rack differs, so the checksums that 0.8.0 stored still hold. Names and prices are not in it, and `fabric apply` changes them freely.

@@ -64,6 +64,7 @@ nlohmann::ordered_json classes_json(const Fabric& fabric) {
                    {"tors", ends_of(racks.tors)},
                    {"tor_count", racks.size()},
                    {"demand_aware_spines", spine_ranges(fabric, racks)},
+                   {"circuit_mbps", fabric.circuit_rate(racks).value},
                    {"packet", packet_json(fabric, racks)},
                    {"uplinks",
                     {{"count", cost.uplinks},
@@ -121,8 +122,9 @@ std::string describe_packet_link(const Fabric& fabric, const RackClass& racks) {
 }
 
 void print_class(const Fabric& fabric, const RackClass& racks) {
-  fmt::print("{:<12}  {}: {} ToRs, on {} of the {} demand-aware spines{}\n", "class", racks.name,
+  fmt::print("{:<12}  {}: {} ToRs, on {} of the {} demand-aware spines at {} Gb/s{}\n", "class", racks.name,
              racks.size(), fabric.demand_aware_port_count(racks), fabric.demand_aware.spines,
+             in_unit(fabric.circuit_rate(racks).value, gbps(1).value),
              fabric.packet.exists() ? "; packet " + describe_packet_link(fabric, racks) : "");
 }
 

@@ -12,6 +12,8 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kMaxClassNameBytes = 64;
+// The planner holds a circuit's traffic in 14 bits, which must tell light pairs apart on the slowest too.
+constexpr std::int64_t kMostCircuitToLink = 8;
 
 template <class T>
 std::optional<T> read_if_given(const TomlValue& value, T highest) {
@@ -65,6 +67,15 @@ std::optional<PortSet> read_class_ports(const TomlValue& list, const Fabric& fab
   return ports;
 }
 
+std::optional<Rate> read_class_circuit_speed(const TomlValue& value, const Fabric& fabric) {
+  const std::optional<Rate> speed = read_if_given(value, gbps(3200));
+  if (speed && (*speed < fabric.link || *speed > fabric.link * kMostCircuitToLink)) {
+    value.reject(fmt::format("must be from link_gbps, which is {}, to {} times that",
+                             in_unit(fabric.link.value, gbps(1).value), kMostCircuitToLink));
+  }
+  return speed;
+}
+
 std::optional<Rate> read_class_packet_speed(const TomlValue& value, const Fabric& fabric) {
   const std::optional<Rate> speed = read_if_given(value, gbps(409600));
   if (speed > Rate() && !fabric.packet.exists())
@@ -84,6 +95,7 @@ void read_classes(const TomlValue& tables, Fabric& fabric) {
     RackClass racks{.name = read_class_name(table["name"], fabric.classes),
                     .tors = read_class_tors(table["tors"], fabric),
                     .ports = read_class_ports(table["demand_aware_spines"], fabric),
+                    .circuit = read_class_circuit_speed(table["circuit_gbps"], fabric),
                     .packet = read_class_packet_speed(table["packet_gbps"], fabric),
                     .price = read_if_given(table["tor_port_price"], kOnce * 1'000'000'000),
                     .watts = read_if_given(table["tor_port_watts"], kOnce * 10'000)};
@@ -107,6 +119,7 @@ std::string classes_to_toml(const Fabric& fabric) {
   for (const RackClass& racks : fabric.classes.all()) {
     text += fmt::format("\n[[class]]\nname = {}\ntors = {}\n", toml_string(racks.name), ends_of(racks.tors));
     if (racks.ports) text += fmt::format("demand_aware_spines = {}\n", spine_ranges(fabric, racks));
+    add_number("circuit_gbps", racks.circuit);
     add_number("packet_gbps", racks.packet);
     add_number("tor_port_price", racks.price);
     add_number("tor_port_watts", racks.watts);
@@ -121,6 +134,7 @@ std::string_view class_example() {
 # name = "storage"
 # tors = [[0, 31]]                  # Ranges of ToRs; none may be in two classes
 # demand_aware_spines = [[48, 55]]  # Ranges of the spines that they are cabled to; [] for none
+# circuit_gbps = 400                # Up to 8 times link_gbps; a circuit runs at its slower end's speed
 # packet_gbps = 800                 # In place of packet.gbps
 # tor_port_price = 1200             # In place of the one in [cost], for circuit and packet uplinks
 # tor_port_watts = 12               # Likewise

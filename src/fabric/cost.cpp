@@ -37,9 +37,10 @@ std::int64_t packet_links_of(const Fabric& fabric, const RackClass& racks) {
   return divide_up(fabric.packet_speed(racks).value, fabric.link.value);
 }
 
-// A class's own figures are for the uplinks in which racks may differ.
+// A class's own figures are for the uplinks in which racks may differ. Those all have one speed.
 std::array<PortLot, 2> uplinks_of(const Fabric& fabric, const RackClass& racks, std::size_t count) {
-  const std::int64_t each = fabric.demand_aware_port_count(racks) + packet_links_of(fabric, racks);
+  const std::int64_t each = fabric.demand_aware_port_count(racks) +
+                            divide_up(fabric.packet_speed(racks).value, fabric.circuit_rate(racks).value);
   PortLot own = usual_lot(fabric, PortKind::kTor, static_cast<std::int64_t>(count) * each);
   if (racks.price) own.price = racks.price;
   own.watts = racks.watts.value_or(own.watts);

@@ -114,7 +114,7 @@ class JobFiller {
     std::optional<WiringFiller> trial;
     std::set<Circuit> added;
     for (const auto& [src, dst, rate] : job.request.pairs) {
-      while (static_cast<std::int64_t>(has.count({src, dst})) * fabric_.link.value < rate.value) {
+      while (fabric_.circuit_rate(src, dst) * static_cast<std::int64_t>(has.count({src, dst})) < rate) {
         const std::optional<SpineId> spine = take_spine(src, dst, added, trial ? *trial : trial.emplace(lit));
         if (!spine) return job.circuits.clear();
         added.insert({*spine, src, dst});

@@ -22,8 +22,9 @@ void Outbox::send(NodeId to, Message message) { messages.push_back({to, std::mov
 
 Rate Site::speed_of(NodeId node) const {
   if (node.role == Role::kTor) return fabric.all_links() * std::ssize(layout.tors_of(HostId(node.index)));
-  const bool packet = fabric.kind_of(SpineId(node.index)) == SpineKind::kPacket;
-  return (packet ? fabric.fastest_packet_speed() : fabric.link) * static_cast<std::int64_t>(fabric.tors);
+  const EnumArray<SpineKind, Rate> ports{
+      {fabric.link, fabric.link, fabric.fastest_circuit(), fabric.fastest_packet_speed()}};
+  return ports[fabric.kind_of(SpineId(node.index))] * static_cast<std::int64_t>(fabric.tors);
 }
 
 std::uint64_t Site::unreachable_pairs(std::span<const NodeId> down, const BrokenLinks& broken) const {

@@ -16,7 +16,7 @@ bool all_pairs_of(const RowView& before, const RowView& after, const auto& visit
     const TorId new_dst = new_pair == after.pairs.end() ? kNoTor : new_pair->dst;
     const Demand was = old_dst <= new_dst ? (old_pair++)->demand() : Demand();
     const Demand is = new_dst <= old_dst ? (new_pair++)->demand() : Demand();
-    if (was != is && !visit(was, is)) return false;
+    if (was != is && !visit(std::min(old_dst, new_dst), was, is)) return false;
   }
   return true;
 }
@@ -37,21 +37,22 @@ RowChange compare_rows(const Fabric& fabric, const RowView& before, const RowVie
                          ? RowChange::kMinor
                          : RowChange::kNone;
   Rate light_change;
-  const bool all_light = all_pairs_of(before, after, [&](Demand was, Demand is) {
+  const bool all_light = all_pairs_of(before, after, [&](TorId dst, Demand was, Demand is) {
+    const Rate circuit = fabric.circuit_rate(after.src, dst);
     const Rate step = apart(was.mean(), is.mean());
     if (step * 4 > was.mean()) {
       change = RowChange::kMinor;
       light_change += step;
     }
     return step <= fabric.link / 4 &&
-           was.circuits_wanted(fabric.link, threshold) == is.circuits_wanted(fabric.link, threshold);
+           was.circuits_wanted(circuit, threshold) == is.circuits_wanted(circuit, threshold);
   });
   return !all_light || light_change >= fabric.link / 2 ? RowChange::kMajor : change;
 }
 
 bool rates_differ(const Fabric& fabric, const RowView& before, const RowView& after) {
   Rate distance = apart(before.remainder, after.remainder);
-  all_pairs_of(before, after, [&](Demand was, Demand is) {
+  all_pairs_of(before, after, [&](TorId /*dst*/, Demand was, Demand is) {
     distance += apart(was.mean(), is.mean());
     return true;
   });

@@ -16,8 +16,9 @@ class FirstHopsTest : public testing::Test {
     }
   }
 
-  FirstHops hops_{gbps(8), 2};
-  std::array<FirstHops::Uplink, 2> uplinks_{{{TorId(1), true}, {TorId(2), true}}};
+  FirstHops hops_{2};
+  std::array<FirstHops::Uplink, 2> uplinks_{{{.dst = TorId(1), .may_lend = true, .speed = gbps(8)},
+                                             {.dst = TorId(2), .may_lend = true, .speed = gbps(8)}}};
   std::span<const Loan> loans_;
   Rate to_far_tor_ = gbps(32);
   Rate to_first_peer_;

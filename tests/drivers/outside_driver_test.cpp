@@ -78,6 +78,18 @@ class OutsideDriverTest : public testing::Test, public ArrivalListener {
   Bytes arrived_;
 };
 
+TEST_F(OutsideDriverTest, SaysWhenACircuitIsSlowerThanThePort) {
+  Fabric fabric = tiny_fabric();
+  fabric.classes.add({.name = "fast", .tors = {{kCircuit.src, kCircuit.src}}, .circuit = gbps(400)});
+  const Site site(fabric, site_.layout);
+  driver_.reset();
+  driver_ = make_outside_driver(site, kCircuit.src, AgentSocket::listen(path_).value(), *this, {now_});
+  connect_agent();
+  light();
+  EXPECT_THAT(heard(), ElementsAre("0A0D0802100818022080B51828FA01", "1A0A08011006180138A08D06", testing::_));
+  driver_.reset();
+}
+
 TEST_F(OutsideDriverTest, WelcomesConfirmsAndLeasesByTheAgentsClock) {
   light();
   EXPECT_THAT(heard(), ElementsAre(kWelcome, kConfirmation, "120708011090F8E902"));  // Until 5.93 s.

@@ -73,6 +73,7 @@ def test_fabric_check_lists_the_classes(heliostat, tmp_path):
     found = json.loads(heliostat("fabric", "check", "f.toml", "--json").stdout)
     assert found["classes"][0] == {
         "name": "storage", "tors": [[8, 11]], "tor_count": 4, "demand_aware_spines": [[6, 7]],
+        "circuit_mbps": 100_000,
         "packet": {"mbps": 400_000, "core_share_mbps": 400_000},
         "uplinks": {"count": 40, "price": 16 * 10 + 24 * 30, "watts": None}}
     assert found["classes"][1]["demand_aware_spines"] == []
@@ -130,6 +131,61 @@ def test_a_drain_counts_the_packet_speed_of_the_racks_that_it_moves(rehearse, tm
         late = [row for row in csv.DictReader(file) if 600 < float(row["time_ms"]) < 880]
     assert late and all(float(row["dropped_buffer_overflow_gbps"]) == 0 for row in late)
     assert all((float(row["packet_gbps"]) > 80) == ends for row in late)
+
+
+def with_fast_racks(spines, packet_gbps, more=""):
+    """ToRs 0 to 3 have circuits of 40 Gb/s, and the rest of 10."""
+    return (f"tors = 8\nlink_gbps = 10\nstatic.spines = 0\nrotor.spines = 0\ndemand_aware.spines = {spines}\n"
+            f"packet.gbps = {packet_gbps}\n{more}[[class]]\nname = 'fast'\ntors = [[0, 3]]\ncircuit_gbps = 40\n")
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("policy", ["adaptive", "greedy", "helios"])
+def test_a_circuit_runs_at_the_speed_of_its_slower_end(rehearse, heliostat, tmp_path, engine, policy):
+    pairs = [(0, 1, 78), (2, 4, 29), (5, 3, 29), (6, 7, 9)]
+    summary = rehearse(with_fast_racks(4, 100), streams(pairs, 600), "--engine", engine, "--policy", policy)
+    circuits = circuits_in(tmp_path / "r")
+    assert [sum(each[1:] == (src, dst) for each in circuits) for src, dst, _ in pairs] == [2, 3, 3, 1]
+    assert summary["score"]["with_start"]["count"] == 9 and summary["score"]["with_start"]["never_met"] == 0
+    counts = summary["bytes"]
+    assert counts["delivered"] == counts["accepted"]
+    assert counts["delivered_by_path"]["circuit"] / counts["accepted"] == pytest.approx(
+        summary["score"]["direct_share"], abs=0.01)
+    assert summary["score"]["direct_share"] > 0.8
+    if policy == "adaptive":
+        assert json.loads(heliostat("crosscheck", "--trace", "t.csv", "--results", "r", "--json").stdout)["agrees"]
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_flows_and_relays_take_each_circuit_at_its_own_speed(rehearse, heliostat, tmp_path, engine):
+    (tmp_path / "s.jsonl").write_text(schedule(connect(0, [0, 1], [1, 2], [2, 4], [4, 3])))
+    fabric = with_fast_racks(1, 1, "buffer_mib = 1\n")
+    # Each flow has 100 ms' worth of its way: a circuit or two, and the packet network beside them.
+    for src, dst, gbps in [(0, 1, 41), (2, 4, 11), (0, 2, 41), (2, 3, 11)]:
+        summary = rehearse(fabric, f"50000,{src},{dst},{gbps * 12_500_000},\n", "--engine", engine,
+                           "--schedule", "s.jsonl")
+        assert summary["flows"]["max_ms"] == pytest.approx(100, rel=0.06), (src, dst)
+        assert json.loads(heliostat("crosscheck", "--trace", "t.csv", "--results", "r", "--json").stdout)["agrees"]
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("packet_gbps, ends", [(100, True), (25, False)])
+def test_a_drain_needs_room_for_all_that_a_fast_circuit_carries(rehearse, tmp_path, engine, packet_gbps, ends):
+    (tmp_path / "faults.toml").write_text('[[fault]]\naction = "drain"\nat_ms = 200\nspine = 0\n')
+    rehearse(with_fast_racks(1, packet_gbps, "buffer_mib = 8\n"), streams([(0, 1, 38)], 900), "--engine", engine,
+             "--faults", "faults.toml")
+    with open(tmp_path / "r" / "timeseries.csv") as file:
+        late = [row for row in csv.DictReader(file) if 200 < float(row["time_ms"]) < 880]
+    assert all(float(row["dropped_buffer_overflow_gbps"]) == 0 for row in late)
+    assert (float(late[-1]["packet_gbps"]) > 35) == ends
+
+
+@pytest.mark.live
+def test_a_reservation_takes_circuits_by_the_pair_s_speed(start):
+    rig = start(RACKS + "[[class]]\nname = 'fast'\ntors = [[0, 3]]\ncircuit_gbps = 400\n")
+    granted = wait_until(lambda: rig.post("/v1/reservations?job=a&ttl=600", "src,dst,gbps\n0,1,700\n2,9,300\n")
+                         .body.get("reservation"))
+    assert [len(pair["spines"]) for pair in granted["pairs"]] == [2, 3]
 
 
 def test_files_that_name_a_missing_port_are_refused(rehearse, heliostat, tmp_path):

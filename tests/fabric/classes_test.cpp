@@ -79,6 +79,8 @@ TEST(Classes, NameEachMistake) {
            {first + "[[class]]\nname = 'b'\ntors = [[4, 6], [6, 7]]", "ToR 6 is in two ranges"},
            {first + "demand_aware_spines = [[0, 3]]", "0 is not a demand-aware spine; those are 4 to 7"},
            {first + "demand_aware_spines = [[6, 8]]", "8 is not a demand-aware spine"},
+           {first + "circuit_gbps = 50", "must be from link_gbps, which is 100, to 8 times that"},
+           {first + "circuit_gbps = 900", "to 8 times that"},
            {first + "packet_gbps = 0", "must be above 0"},
            {first + "tor_port_price = -1", "class.tor_port_price"},
            {first + "rotor_spines = []", "rotor_spines"},
@@ -107,6 +109,16 @@ TEST(Classes, PricesCountOnlyTheUplinksThatExist) {
   EXPECT_THAT(cost_of(mixed()).warnings,
               testing::Contains("cost.tor_port_price is not given, so 112 ports count as free"));
   EXPECT_EQ(cost_of(mixed("demand_aware.ports = 16\n")).ports[PortKind::kDemandAware], 4 * 16);
+}
+
+TEST(Classes, FasterRacksHaveFasterCircuitsAndFewerPacketUplinks) {
+  const Fabric fabric =
+      mixed("", "[[class]]\nname = 'a'\ntors = [[0, 3]]\ncircuit_gbps = 400\npacket_gbps = 800");
+  EXPECT_EQ(fabric.circuit_rate(TorId(0), TorId(3)), gbps(400));
+  EXPECT_EQ(fabric.circuit_rate(TorId(0), TorId(4)), gbps(100));
+  EXPECT_EQ(cost_of(fabric, fabric.classes.all()[0]).uplinks, 4 * (4 + 4 + 2));
+  EXPECT_EQ(cost_of(fabric).ports[PortKind::kPacket], 3 * ((4 * 8) + (12 * 2)));
+  EXPECT_THAT(to_toml(fabric), HasSubstr("circuit_gbps = 400"));
 }
 
 TEST(Classes, APatternIsLaidOverTheRacksThatEachSpineHas) {
@@ -155,6 +167,7 @@ TEST(Classes, OnlyPortsAndSpeedsAreSettingsOfACluster) {
   const Fabric plain = mixed("", "");
   EXPECT_FALSE(differs(plain, mixed("", first + "tor_port_price = 5\npacket_gbps = 200")));
   EXPECT_TRUE(differs(plain, mixed("", first + "packet_gbps = 400")));
+  EXPECT_TRUE(differs(plain, mixed("", first + "circuit_gbps = 400")));
   EXPECT_TRUE(differs(plain, mixed("", first + "demand_aware_spines = []")));
   EXPECT_TRUE(differs(mixed("", first + "demand_aware_spines = [[4, 4]]"),
                       mixed("", first + "demand_aware_spines = [[5, 5]]")));

@@ -20,7 +20,7 @@ Time Reserver::tick(Time now, Outbox& out) {
                   longer_ + 1ms * random_.between(5, 400)};
     for (std::uint64_t pairs = random_.below(4); pairs > 0; --pairs) {
       const auto [src, dst] = draw_pair(random_, fabric_);
-      asked.pairs.push_back({src, dst, fabric_.link * random_.between(10, 120) / 100});
+      asked.pairs.push_back({src, dst, fabric_.circuit_rate(src, dst) * random_.between(10, 120) / 100});
     }
     request_ = {request_.id.next(), std::move(asked)};
     give_up_at_ = now + 100ms;

@@ -109,6 +109,7 @@ void draw_classes(Random& random, Fabric& fabric) {
     PortSet& ports = racks.ports.emplace();
     for (std::size_t port = 0; port < fabric.demand_aware.spines; ++port) ports.set(port, random.chance(0.5));
     if (fabric.packet.exists()) racks.packet = gbps(draw_from(random, std::array{50, 200, 800}));
+    racks.circuit = fabric.link * draw_from(random, std::array{1, 3, 4});
     if (!racks.tors.empty()) fabric.classes.add(racks);
   }
   fabric = checked(fabric);
@@ -148,7 +149,7 @@ std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric, int has
     const auto [src, dst] = draw_pair(random, fabric);
     const Duration start = draw_time(kLength - 1ms);
     const Duration duration = draw_time(std::min<Duration>(Duration(120ms) / haste, kLength - start));
-    add(start, duration, fabric.link * random.between(30, 180) / 100 * duration, src, dst);
+    add(start, duration, fabric.circuit_rate(src, dst) * random.between(30, 180) / 100 * duration, src, dst);
   }
   for (const TorId src : id_range<TorId>(0, fabric.tors)) {
     if (random.chance(0.5))

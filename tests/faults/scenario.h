@@ -30,7 +30,7 @@ Fabric draw_fabric(Random& random);
 void draw_equipment(Random& random, Fabric& fabric);
 // Adds one, mostly in place of the static and rotor spines.
 void draw_packet_network(Random& random, Fabric& fabric);
-// Gives some racks only some demand-aware spines, or none, and a packet speed of their own. It comes after
+// Gives some racks only some demand-aware spines, or none, and speeds of their own. It comes after
 // draw_packet_network(), and before draw_equipment().
 void draw_classes(Random& random, Fabric& fabric);
 // If the cluster outgrows its first members, this draws their number again.

@@ -113,7 +113,7 @@ void DemandMeter::take(Time end, const RateChange& change) {
     PairMeter& meter = meters_[pair->meter];
     const Rate rate = std::max<Rate>(meter.rate() + light, change.after);
     light -= rate - meter.rate();
-    const bool large = meter.change(end, rate, rules_);
+    const bool large = meter.change(end, rate, rules_.of_pair(site_.fabric, change.src, change.dst));
     if (update(source, *pair)) changed_.add(change.src);
     if (large) {
       next_reads_.push_back({meter.sampled_until() + rules_.period, change.src, change.dst, pair->meter});
@@ -161,7 +161,7 @@ void DemandMeter::expect(const Visit& visit) const {
 }
 
 void DemandMeter::end_sample(Time end, TorId src, Pair& pair) {
-  meters_[pair.meter].end_sample(end, rules_);
+  meters_[pair.meter].end_sample(end, rules_.of_pair(site_.fabric, src, pair.dst));
   if (update(sources_[index(src)], pair)) changed_.add(src);
   plan_next_visit(src, pair);
 }
@@ -179,8 +179,9 @@ bool DemandMeter::update(Source& source, Pair& pair) {
   pair.rate = after.rate;
   pair.share = static_cast<std::uint8_t>(after.share);
   if (pair.dst == kAllTors) return false;
-  const int wanted = after.circuits_wanted(rules_.link, threshold_);
-  if (wanted != before.circuits_wanted(rules_.link, threshold_)) return true;
+  const Rate circuit = site_.fabric.circuit_rate(tor_of(source), pair.dst);
+  const int wanted = after.circuits_wanted(circuit, threshold_);
+  if (wanted != before.circuits_wanted(circuit, threshold_)) return true;
   if (wanted > 0) return false;
   const auto moved = [&](Demand demand) { return Rate(std::abs((demand.mean() - pair.reported).value)); };
   source.unreported += moved(after) - moved(before);
@@ -191,7 +192,8 @@ void DemandMeter::log_need(const Source& source, const Pair& pair) {
   PairMeter& meter = meters_[pair.meter];
   const std::int64_t due = meter.needs.due();
   if (std::exchange(meter.logged_due, static_cast<std::int16_t>(due)) == due) return;
-  need_log_->push_back({meter.sampled_until(), tor_of(source), pair.dst, rules_.link * due});
+  need_log_->push_back({meter.sampled_until(), tor_of(source), pair.dst,
+                        site_.fabric.circuit_rate(tor_of(source), pair.dst) * due});
 }
 
 void DemandMeter::plan_next_visit(TorId src, const Pair& pair) {
@@ -268,7 +270,8 @@ void DemandMeter::name_heaviest(Time now, TorId src, Source& source, bool conges
   std::size_t named_apart = 0;
   for (const auto& [rank, pair] : ranked) {
     const auto [has_circuit, joined, weight, lot] = rank;
-    const bool light = !has_circuit && pair->demand().circuits_wanted(rules_.link, threshold_) == 0;
+    const bool light = !has_circuit && pair->demand().circuits_wanted(
+                                           site_.fabric.circuit_rate(src, pair->dst), threshold_) == 0;
     pair->named = named < most_named_ && (!light || Rate(pair->reported) > deserves_port ||
                                           (joined ? named : named_apart) < most_light_);
     named += pair->named ? 1 : 0;
@@ -281,11 +284,13 @@ Rate DemandMeter::least_on_a_port(const Source& source) const {
   if (std::ssize(source.circuits) <
       site_.fabric.demand_aware_port_count(site_.fabric.classes.of(tor_of(source))))
     return {};
-  Rate least = rules_.link;
+  Rate least = site_.fabric.circuit_rate(tor_of(source));
   for (const TorId dst : source.circuits) {
     const auto pair = first_from(source.pairs, dst, &Pair::dst);
     if (pair == source.pairs.end() || pair->dst != dst) return {};
-    const Rate on_others = rules_.link * (std::ranges::count(source.circuits, dst) - 1);
+    const Rate each = site_.fabric.circuit_rate(tor_of(source), dst);
+    least = std::min(least, each);
+    const Rate on_others = each * (std::ranges::count(source.circuits, dst) - 1);
     least = std::clamp(Rate(pair->reported) - on_others, Rate(), least);
   }
   return least;

@@ -13,6 +13,7 @@ inline constexpr Duration kLongestRateMemory = 20ms;
 struct MeterRules {
   explicit MeterRules(const Fabric& fabric)
       : link(fabric.link),
+        circuit(link),
         all_ports(link * static_cast<std::int64_t>(fabric.demand_aware.spines)),
         threshold(fabric.planner.threshold(link)),
         full_scale(std::min(link, threshold * 8)),
@@ -20,11 +21,20 @@ struct MeterRules {
         memory(std::clamp<Duration>(fabric.demand_aware.reconfiguration, 1ms, kLongestRateMemory)),
         flight(fabric.flight_time()) {}
 
+  // These rules, with the speed of the pair's circuits and the ports of its sender.
+  [[nodiscard]] MeterRules of_pair(const Fabric& fabric, TorId src, TorId dst) const {
+    MeterRules own = *this;
+    if (fabric.classes.empty()) return own;
+    own.circuit = fabric.circuit_rate(src, dst);
+    own.all_ports = own.circuit * fabric.demand_aware_port_count(fabric.classes.of(src));
+    return own;
+  }
   [[nodiscard]] int circuits_for(Rate rate) const {
-    return Demand{std::min(rate, kMaxDemand)}.circuits_wanted(link, threshold);
+    return Demand{std::min(rate, kMaxDemand)}.circuits_wanted(circuit, threshold);
   }
 
   Rate link;
+  Rate circuit;
   Rate all_ports;  // The demand-aware ones of a ToR.
   Rate threshold;
   Rate full_scale;  // In place of the link, so that a change which can earn a circuit is always large.
@@ -66,7 +76,7 @@ class PairMeter {
     estimate_.add(mean_, start, end, rules.memory);
     // Told half way, the end of a pair would leave a remnant that is no news, and keep its circuit in use.
     if (!was_falling && estimate_.falling()) return;
-    needs.set_rate(end, estimate_.rate(), rules.link);
+    needs.set_rate(end, estimate_.rate(), rules.circuit);
     const std::optional<Demand> pattern = duty_.demand(rules.flight, rules.all_ports);
     demand_ = pattern.value_or(Demand{std::min(estimate_.rate(), kMaxDemand)});
     settled_ = !pattern && estimate_.settled_at(rate_);

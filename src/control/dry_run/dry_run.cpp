@@ -274,7 +274,8 @@ class DryLeader final : private Proposer, private RequestFront {
       const std::int64_t lit = std::min(lit_circuits(circuit.src, circuit.dst), lit_at_start(circuit));
       const Rate relayed = switches_.rests(circuit) ? relayed_before_rest_[circuit]
                                                     : loss_.relayed_by(circuit.src, circuit.dst);
-      const Rate rate = std::min((demand_.rate(circuit.src, circuit.dst) + relayed) / lit, site_.fabric.link);
+      const Rate rate = std::min((demand_.rate(circuit.src, circuit.dst) + relayed) / lit,
+                                 site_.fabric.circuit_rate(circuit.src, circuit.dst));
       const bool carries_back =
           site_.fabric.demand_aware.duplex && demand_.rate(circuit.dst, circuit.src) > Rate();
       const bool plans = !state_.facts().paused && state_.fabric().planner.policy != Policy::kNone;

@@ -72,10 +72,11 @@ void LossEstimate::add_loads(TorId src, std::span<const TorId> peers) {
   if (const Rate spread = demand_.row(src).remainder; spread > Rate()) pairs[kAllTors].first = spread;
   for (const auto& [dst, pair] : pairs) {
     const auto [rate, circuits] = pair;
-    const Rate beyond = rate - fabric_.link * std::int64_t{circuits};
+    const Rate each = fabric_.circuit_rate(src, dst);
+    const Rate beyond = rate - each * std::int64_t{circuits};
     LoadChange& load = loads_.emplace_back(src, dst, Time(), std::clamp(beyond, Rate(), kMostLoad), circuits);
     if (beyond < Rate() && fabric_.relays_over_circuits())
-      load.spare = static_cast<std::uint16_t>((Rate() - beyond) * LoadChange::kPartsOfLink / fabric_.link);
+      load.spare = static_cast<std::uint16_t>((Rate() - beyond) * LoadChange::kPartsOfLink / each);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "control/forecast/burst_history.h"
 
 #include "base/prefetch.h"
+#include "fabric/rack_classes.h"
 
 namespace heliostat::forecasting {
 namespace {
@@ -17,14 +18,14 @@ const PairCircuits* skip_to(std::span<const PairCircuits>& pairs, TorId dst) {
 
 }  // namespace
 
-int circuits_filled_by(const Fabric& fabric, Rate rate) {
-  return Demand{std::min(rate, kMaxDemand)}.circuits_wanted(fabric.link,
+int circuits_filled_by(const Fabric& fabric, TorId src, TorId dst, Rate rate) {
+  return Demand{std::min(rate, kMaxDemand)}.circuits_wanted(fabric.circuit_rate(src, dst),
                                                             fabric.planner.threshold(fabric.link));
 }
 
-std::uint8_t circuits_for(const Fabric& fabric, Rate rate) {
+std::uint8_t circuits_for(const Fabric& fabric, TorId src, TorId dst, Rate rate) {
   return static_cast<std::uint8_t>(
-      std::min({circuits_filled_by(fabric, rate), static_cast<int>(fabric.demand_aware.spines), UINT8_MAX}));
+      std::min({circuits_filled_by(fabric, src, dst, rate), shared_spines(fabric, src, dst), UINT8_MAX}));
 }
 
 bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, PairList& rises) {
@@ -32,8 +33,8 @@ bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, Pair
   PairList sending;
   for (const PairDemand& pair : row.pairs) {
     // A pair with a lesser share is in a pause, or pauses so often that its circuits simply stay.
-    if (pair.share == kAlways && Rate(pair.rate) >= threshold)
-      sending.push_back({pair.dst, circuits_for(fabric, pair.rate)});
+    if (pair.share == kAlways && Rate(pair.rate) >= threshold && !kept_apart(fabric, row.src, pair.dst))
+      sending.push_back({pair.dst, circuits_for(fabric, row.src, pair.dst, pair.rate)});
   }
   if (sending == sending_) return false;
   const Duration unchanged = now - std::exchange(changed_at_, now);

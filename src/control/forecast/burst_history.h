@@ -32,9 +32,9 @@ struct PairCircuits {
 using PairList = boost::container::small_vector<PairCircuits, 16>;
 
 // How many circuits a steady rate would earn if there were spines enough.
-int circuits_filled_by(const Fabric& fabric, Rate rate);
+int circuits_filled_by(const Fabric& fabric, TorId src, TorId dst, Rate rate);
 // How many it earns on an idle fabric.
-std::uint8_t circuits_for(const Fabric& fabric, Rate rate);
+std::uint8_t circuits_for(const Fabric& fabric, TorId src, TorId dst, Rate rate);
 
 // The latest bursts of one ToR, and the largest of those before, in the order in which they began.
 class BurstHistory {

@@ -159,10 +159,12 @@ Forecaster::StreamSum Forecaster::announced(const Tor& tor, JobId id, TorId dst,
   return sum;
 }
 
-void Forecaster::grow(Guess& guess, Rate announced) const {
-  guess.whole = std::max(guess.whole, circuits_for(fabric_, announced + guess.unannounced));
+void Forecaster::grow(TorId src, Guess& guess, Rate announced) const {
+  guess.whole =
+      std::max(guess.whole, circuits_for(fabric_, src, guess.pair.dst, announced + guess.unannounced));
   if (guess.asked > 0)
-    guess.asked = std::max(guess.asked, circuits_for(fabric_, with_margin(announced) + guess.unannounced));
+    guess.asked = std::max(
+        guess.asked, circuits_for(fabric_, src, guess.pair.dst, with_margin(announced) + guess.unannounced));
 }
 
 // A job is judged by its own rate for the pair. The planner is asked for what all trusted jobs announce, on
@@ -193,8 +195,8 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice, const Row
     tor.streams.erase(std::ranges::min_element(tor.streams, {}, &Stream::rate));
   tor.streams.push_back(stream);
 
-  const std::uint8_t asked = circuits_for(fabric_, with_margin(own + others));
-  const std::uint8_t claimed = std::max<std::uint8_t>(circuits_for(fabric_, own), 1);
+  const std::uint8_t asked = circuits_for(fabric_, notice.src, notice.dst, with_margin(own + others));
+  const std::uint8_t claimed = std::max<std::uint8_t>(circuits_for(fabric_, notice.src, notice.dst, own), 1);
   // What two passes could miss can be neither checked nor worth a dark time.
   if (asked == 0 || stream.end - stream.begun < 2 * pass_period_) return;
   const Time until = stream.start + std::clamp(length / 2, lead_, lead_ + kLongestWait);
@@ -218,7 +220,7 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice, const Row
               .asked = job.trusted() ? asked : std::uint8_t{0},
               .first = job.score.right + job.score.wrong == 0,
               .brief = stream.end - stream.begun < 2 * flight_};
-  grow(guess, own + others);
+  grow(notice.src, guess, own + others);
   tor.guesses.open(guess, flight_);
   heard(notice.src);
 }
@@ -232,7 +234,7 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
   if (std::exchange(tor.overtaken, false)) {
     tor.guesses.resize([&](Guess& guess) {
       const StreamSum sum = announced(tor, guess.job, guess.pair.dst, guess.sized_at);
-      grow(guess, sum.own + sum.others);
+      grow(id, guess, sum.own + sum.others);
       work += std::ssize(tor.streams) / kStreamsPerWork;
     });
   }

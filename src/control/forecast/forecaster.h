@@ -115,8 +115,8 @@ class Forecaster {
   };
 
   [[nodiscard]] StreamSum announced(const Tor& tor, forecasting::JobId id, TorId dst, Time instant) const;
-  [[nodiscard]] int circuits_beside(const Tor& tor, const forecasting::Guess& guess) const;
-  void grow(forecasting::Guess& guess, Rate announced) const;
+  [[nodiscard]] int circuits_beside(TorId src, const forecasting::Guess& guess) const;
+  void grow(TorId src, forecasting::Guess& guess, Rate announced) const;
   void open_notice(Time now, forecasting::JobId id, const Notice& notice, const RowView& row);
   void visit_some(Time now, const RowReader& rows, Slice& slice);
   std::int64_t visit(Time now, TorId id, const RowView& row);

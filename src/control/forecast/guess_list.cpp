@@ -60,8 +60,8 @@ void GuessList::expire(const Fabric& fabric, Time now, const RowView& row, const
     if (std::min(guess.under_way, guess.until) > now) return false;
     guess.under_way = kNever;
     const auto pair = std::ranges::find(row.pairs, guess.pair.dst, &PairDemand::dst);
-    const bool all_came =
-        !is_learner(guess.job) && pair != row.pairs.end() && guess.saw(circuits_for(fabric, pair->rate));
+    const bool all_came = !is_learner(guess.job) && pair != row.pairs.end() &&
+                          guess.saw(circuits_for(fabric, row.src, pair->dst, pair->rate));
     if (guess.until > now && !all_came) return false;
     judge(guess);
     changed_ = true;

@@ -23,7 +23,7 @@ std::vector<std::uint32_t> StandingGuesses::count_lit(const Stage& stage, const 
   const auto due = [&](TorId src, TorId dst) {
     const std::span<const PairDemand> pairs = rows(src).pairs;
     const auto pair = std::ranges::find(pairs, dst, &PairDemand::dst);
-    return pair == pairs.end() ? 0 : forecasting::circuits_for(fabric_, pair->demand().mean());
+    return pair == pairs.end() ? 0 : forecasting::circuits_for(fabric_, src, dst, pair->demand().mean());
   };
   const auto expected = [&](TorId src, TorId dst) {
     const auto guess = std::ranges::find(by_sender_[src], dst, &Expectation::dst);

@@ -1,6 +1,8 @@
 // What the forecaster shows of itself.
 #include "control/forecast/forecaster.h"
 
+#include "fabric/rack_classes.h"
+
 namespace heliostat {
 
 using namespace forecasting;
@@ -13,8 +15,7 @@ std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
   for (const TorId tor : job.tors) {
     for (const Guess& guess : tors_[tor].guesses.guesses()) {
       if (guess.job == *id)
-        outlook.awaited.push_back(
-            {tor, guess.pair.dst, guess.pair.circuits, circuits_beside(tors_[tor], guess)});
+        outlook.awaited.push_back({tor, guess.pair.dst, guess.pair.circuits, circuits_beside(tor, guess)});
     }
   }
   return outlook;
@@ -22,12 +23,13 @@ std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
 
 // A guess counts no further than the spines, as no pair can rise above them. But other traffic that does not
 // fit on them still takes the job's room. What the job itself has too much does not count against it.
-int Forecaster::circuits_beside(const Tor& tor, const Guess& guess) const {
-  const auto spines = static_cast<int>(fabric_.demand_aware.spines);
+int Forecaster::circuits_beside(TorId src, const Guess& guess) const {
+  const TorId dst = guess.pair.dst;
+  const int spines = shared_spines(fabric_, src, dst);
   if (guess.whole < spines) return guess.beside();
-  const auto [own, others] = announced(tor, guess.job, guess.pair.dst, guess.sized_at);
-  const int all = circuits_filled_by(fabric_, own + others + guess.unannounced);
-  return guess.beside() + std::max(all - std::max(circuits_filled_by(fabric_, own), spines), 0);
+  const auto [own, others] = announced(tors_[src], guess.job, dst, guess.sized_at);
+  const int all = circuits_filled_by(fabric_, src, dst, own + others + guess.unannounced);
+  return guess.beside() + std::max(all - std::max(circuits_filled_by(fabric_, src, dst, own), spines), 0);
 }
 
 bool Forecaster::distrusts(std::string_view name) const {

@@ -9,7 +9,7 @@ Board::Board(const Fabric& fabric)
     : fabric_(fabric),
       spines_(static_cast<Spine>(fabric.demand_aware.spines)),
       all_spines_(spines_below(spines_)),
-      scale_(fabric.link),
+      scale_(fabric),
       threshold_(scale_.worth_of(fabric.planner.threshold(fabric.link))),
       flight_time_(fabric.flight_time()),
       ports_(fabric),
@@ -54,7 +54,7 @@ Rate Board::load(CrossConnect circuit) const {
   if (cost <= kLeastTraffic || !lit(circuit)) return {};
   if (cost != kLocked) return scale_.rate_of(cost);
   if (holds(conditions_.down, circuit.spine) || conditions_.gone(circuit.dst)) return {};
-  const Claim claim = scale_.claim(rows_[circuit.src].find(circuit.dst));
+  const Claim claim = scale_.claim(circuit.src, rows_[circuit.src].find(circuit.dst));
   return scale_.rate_of(claim.worth(std::max(std::min(circuits(circuit.pair()), claim.in_use()), 1)));
 }
 
@@ -95,7 +95,8 @@ void Board::set_guess(const Expectation& guess) {
   const PairEntry entry = rows_[guess.src].set_guess(guess);
   guessed_[guess.src] = 1;
   // A guess prices only the circuits that its pair's traffic does not use, and mostly there are none.
-  if (count(ports_.spines_of({guess.src, guess.dst})) > scale_.claim(entry).in_use()) return mark(guess.src);
+  if (count(ports_.spines_of({guess.src, guess.dst})) > scale_.claim(guess.src, entry).in_use())
+    return mark(guess.src);
   if (guess.circuits > 0 || watched_[sender(guess.src)] != 0) findings_.changed.add(guess.src);
 }
 
@@ -279,10 +280,10 @@ void Board::take_back_from_guesses(Effort& effort, SpineSet spines) {
         std::max(ports_.cost(sender(old.src), old.spine), ports_.cost(receiver(old.dst), old.spine));
     if (is_spare(dearer) || !is_guess(dearer)) continue;
     const int lit = count(ports_.spines_of(old.pair()) & working(old.src) & draft_.lit(old.src));
-    if (lit >= scale_.claim(rows_[old.src].find(old.dst)).in_use()) continue;
+    if (lit >= scale_.claim(old.src, rows_[old.src].find(old.dst)).in_use()) continue;
     if (!is_guess(ports_.fibres_for(old).cost)) continue;
     free_fibres(old);
-    connect(old, kFullLink);
+    connect(old, scale_.full_circuit(old.pair()));
     effort.resume_at(effort.now);
   }
 }
@@ -342,7 +343,7 @@ void Board::connect_half(CrossConnect circuit, Worth worth) {
     const SpineSet others = ports_.spines_of(old->pair()) &
                             ports_.own_cheaper_than(sender(old->src), kLocked) &
                             ~ports_.own_cheaper_than(sender(old->src), kLeastTraffic) & ~only(spine);
-    if (others != 0) set_costs(old->pair(), others, kFullLink);
+    if (others != 0) set_costs(old->pair(), others, scale_.full_circuit(old->pair()));
     hold_surplus_of_half(*old);
     mark(old->src);
   };

@@ -98,15 +98,16 @@ class Board {
   // The spines on which a sender has circuits that work, or will.
   [[nodiscard]] SpineSet working(TorId src) const;
   [[nodiscard]] int circuits(TorPair pair) const { return count(ports_.spines_of(pair) & working(pair.src)); }
+  [[nodiscard]] Rate circuit_rate(TorPair pair) const { return scale_.circuit_rate(pair); }
   // What a pair's circuit after the first `circuits` is worth, if that reaches `bar` or is guessed. Else 0.
-  [[nodiscard]] Worth next_worth(const PairEntry& pair, int circuits, Worth bar) const {
-    if (const Worth worth = scale_.claim(pair).worth(circuits + 1); worth >= bar)
+  [[nodiscard]] Worth next_worth(TorId src, const PairEntry& pair, int circuits, Worth bar) const {
+    if (const Worth worth = scale_.claim(src, pair).worth(circuits + 1); worth >= bar)
       return std::max(worth, kLeastTraffic);
     return circuits < pair.guessed ? pair.guess_worth : 0;
   }
   // The same by the pair's newest row.
   [[nodiscard]] Worth next_worth(TorPair pair, Worth bar) const {
-    return next_worth(rows_[pair.src].find(pair.dst), circuits(pair), bar);
+    return next_worth(pair.src, rows_[pair.src].find(pair.dst), circuits(pair), bar);
   }
   // What a circuit that is worth `own` to its pair is worth with its reverse, if it comes with one.
   [[nodiscard]] Worth with_reverse(TorPair pair, Worth own) const {
@@ -116,7 +117,7 @@ class Board {
   [[nodiscard]] Rate load(CrossConnect circuit) const;
   // A pair's traffic beyond all its circuits, lit or not.
   [[nodiscard]] Rate unserved(TorPair pair) const {
-    return rows_[pair.src].find(pair.dst).demand().beyond(fabric_.link, circuits(pair));
+    return rows_[pair.src].find(pair.dst).demand().beyond(circuit_rate(pair), circuits(pair));
   }
   // The most of that which any pair would have while the move keeps one of its circuits dark.
   [[nodiscard]] Rate most_left_by(std::span<const CrossConnect> move) const;

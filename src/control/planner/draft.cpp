@@ -5,7 +5,8 @@
 namespace heliostat::planning {
 
 Draft::Draft(const Fabric& fabric)
-    : first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
+    : scale_(fabric),
+      first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
       spines_(fabric.demand_aware.spines),
       senders_(fabric.tors),
       drafted_to_(fabric.tors),
@@ -57,7 +58,9 @@ HELIO_INNER_LOOP void Draft::flush(Time now, SpineSet spines, const PortTable& p
     const SpineSet made = changed & ~ports.empty(sender(src));
     const SpineSet for_traffic = made & ~ports.own_cheaper_than(sender(src), kLeastTraffic);
     for_each_spine(made & ports.own_cheaper_than(sender(src), kFullLink / 2), [&](Spine spine) {
-      unneeded.push_back({id_of(spine), src, ports.peer(sender(src), spine)});
+      const TorId dst = ports.peer(sender(src), spine);
+      if (ports.own_cost(sender(src), spine) < scale_.full_circuit({src, dst}) / 2)
+        unneeded.push_back({id_of(spine), src, dst});
     });
     awaited_ += count(for_traffic) - count(state.awaited & changed);
     state = {state.drafted & ~changed, state.confirmed & ~changed, (state.awaited & ~changed) | for_traffic};

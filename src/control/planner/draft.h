@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/planner/port_table.h"
+#include "control/planner/rows.h"
 #include "control/planner/stamped.h"
 #include "fabric/wiring.h"
 
@@ -82,6 +83,7 @@ class Draft {
     return slot(circuit.src, circuit.spine).value() == circuit.dst;
   }
 
+  WorthScale scale_;
   std::size_t first_spine_;
   std::size_t spines_;
   IdVector<TorId, Sender> senders_;

@@ -133,7 +133,9 @@ bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {
     if (!peaks_.is_complete(half.src)) return false;
     const SpineSet others = board_.ports().spines_of(half.pair()) & board_.working(half.src);
     const SpineSet carrying = faults_.reaching(half.pair(), others & board_.draft().lit(half.src));
-    if (count(carrying) >= board_.scale().claim({peaks_.put_at_stake(half.pair()).rate}).in_use()) continue;
+    if (count(carrying) >=
+        board_.scale().claim(half.src, {peaks_.put_at_stake(half.pair()).rate, half.dst}).in_use())
+      continue;
     leaving.wait = Wait::kReplacement;
     if (carrying != others) return false;
     needed.push_back(half);

@@ -48,7 +48,7 @@ std::string describe_demand(const Board& board, Worth bar, TorPair pair) {
   const Fabric& fabric = board.fabric();
   const Row& row = board.row(pair.src);
   const PairEntry entry = row.find(pair.dst);
-  const int wanted = board.scale().claim(entry).wanted(bar);
+  const int wanted = board.scale().claim(pair.src, entry).wanted(bar);
   std::string text =
       fmt::format("ToR {} {} ", pair.src,
                   conditions.stale(pair.src) ? "has stopped reporting. It last reported" : "reports");
@@ -79,7 +79,7 @@ Explanation describe_pair(const Board& board, Worth bar, TorPair pair, SpineSet 
   if (!board.conditions().gone(pair.src)) {
     const PairEntry entry = board.row(pair.src).find(pair.dst);
     answer.demand = Demand{entry.rate, entry.share}.mean();
-    answer.circuits_wanted = board.scale().claim(entry).wanted(bar);
+    answer.circuits_wanted = board.scale().claim(pair.src, entry).wanted(bar);
   }
   std::string& text = answer.text;
   const SpineSet spines = board.ports().spines_of(pair);

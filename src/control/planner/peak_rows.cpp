@@ -5,12 +5,11 @@ namespace {
 
 // Pairs that keep pausing count by their means, but any one of them may send alone.
 HELIO_INNER_LOOP Rate sent_beyond_circuits(const Board& board, TorId src) {
-  const Rate link = board.fabric().link;
   Rate sum;
   Rate most;
   for (const PairEntry& entry : board.row(src).pairs) {
     const int circuits = count(board.ports().spines_of({src, entry.dst}));
-    const Rate beyond = std::max(Rate(entry.rate) - link * circuits, Rate());
+    const Rate beyond = std::max(Rate(entry.rate) - board.circuit_rate({src, entry.dst}) * circuits, Rate());
     sum += entry.share == kAlways ? beyond : Demand{beyond, entry.share}.mean();
     most = std::max(most, beyond);
   }
@@ -131,7 +130,6 @@ DemandPeaks::OfSender PeakRows::with_newest(TorId src, DemandPeaks::OfSender pea
 
 void PeakRows::rebuild(TorId src) {
   constexpr std::int64_t kWorkPerPeak = 3;
-  const Rate link = board_.fabric().link;
   const Row& newest = board_.row(src);
   DemandPeaks::OfSender peaks = peaks_of(src);
   std::ranges::sort(peaks.pairs, std::greater(),
@@ -148,7 +146,7 @@ void PeakRows::rebuild(TorId src) {
     const TorPair pair{src, peak.dst};
     Rate rate = peak.rate;
     if (!at_stake_.contains(pair) && !board_.on_drained_port(pair)) {
-      const Rate carried = std::min(rate, link * count(board_.ports().spines_of(pair)));
+      const Rate carried = std::min(rate, board_.circuit_rate(pair) * count(board_.ports().spines_of(pair)));
       const Rate sure = std::max(carried, newest.find(peak.dst).mean());
       rate = std::min(rate, sure + may_add);
       may_add -= rate - sure;
@@ -158,7 +156,8 @@ void PeakRows::rebuild(TorId src) {
   std::ranges::sort(row.pairs, {}, &PairEntry::dst);
   uncarried_[src].clear();
   for (const PairEntry& entry : row.pairs)
-    uncarried_[src].emplace_back(entry.demand().beyond(link, board_.circuits({src, entry.dst})));
+    uncarried_[src].emplace_back(
+        entry.demand().beyond(board_.circuit_rate({src, entry.dst}), board_.circuits({src, entry.dst})));
   loads_.senders[src] = ledger_.loads().senders[src];
   loads_.senders[src].remainder = row.remainder;
   work_ += kWorkPerBookedRow + (kWorkPerPeak * std::ssize(peaks.pairs));

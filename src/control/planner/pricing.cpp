@@ -24,7 +24,7 @@ SpineSet Board::surest_of(TorId src, SpineSet spines, int most) const {
 [[gnu::noinline]] SpineSet Board::price_pair(TorId src, const PairEntry& entry, SpineSet working,
                                              SpineSet open) {
   const TorPair pair{src, entry.dst};
-  const Claim claim = scale_.claim(entry);
+  const Claim claim = scale_.claim(src, entry);
   const SpineSet lit = draft_.lit(src);
   const int in_use = std::min(claim.in_use(), count(working));
   // The traffic goes first to lit circuits that cannot move anyway.
@@ -77,17 +77,17 @@ template <std::size_t kMostBlocks>
   const Worth threshold = threshold_;
   SpineSet priced = 0;
   for (const PairEntry& entry : entries) {
-    const Claim claim = scale.claim(entry);
+    const Claim claim = scale.claim(src, entry);
     const SpineSet spines = costs.spines_to(entry.dst) & good;
     const int circuits = count(spines);
-    if ((int{(circuits - 1) * kFullLink >= claim.total} | int{(spines & ~open) != 0}) != 0) [[unlikely]] {
+    if ((int{(circuits - 1) * claim.full >= claim.total} | int{(spines & ~open) != 0}) != 0) [[unlikely]] {
       idle &= ~price_pair(src, entry, spines, open);
     } else {
       priced |= spines;
       costs.set(entry.dst, std::max(claim.worth(circuits), kLeastTraffic));
     }
     *lacks = {&entry, circuits};
-    lacks += claim.total - (circuits * kFullLink) >= threshold ? 1 : 0;
+    lacks += claim.total - (circuits * claim.full) >= threshold ? 1 : 0;
   }
   idle &= ~priced;
   for (SpineSet changed = costs.changed() & priced; changed != 0;) {
@@ -97,7 +97,7 @@ template <std::size_t kMostBlocks>
     changed &= ~spines;
   }
   for (const auto [entry, circuits] : std::span(lacking_.data(), lacks)) {
-    const Claim claim = scale.claim(*entry);
+    const Claim claim = scale.claim(src, *entry);
     int wanted = circuits;
     while (std::cmp_less(wanted, spines_) && claim.worth(wanted + 1) >= threshold) ++wanted;
     for (int k = circuits + 1; k <= wanted; ++k) {

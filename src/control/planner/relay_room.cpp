@@ -64,7 +64,7 @@ bool RelayRoom::fits(TorId src) {
 bool RelayRoom::carries(TorId src) {
   if (!board_.fabric().relays_over_circuits() || !paths_.all_tors_alike()) return false;
   return fits(src) && estimate_->total() == Rate() &&
-         estimate_->spare_at(sender(src)) >= board_.fabric().link;
+         estimate_->spare_at(sender(src)) >= board_.fabric().circuit_rate(src);
 }
 
 void RelayRoom::note(std::span<const CrossConnect> move) {

@@ -77,7 +77,7 @@ Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
   spines &= board_.ports().spines_of(pair) & board_.draft().lit(pair.src) & ~conditions.down &
             ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
   spines &= ~board_.resting(pair.src);
-  return std::max(board_.fabric().link * count(spines) - rows_[pair.src].find(pair.dst).demand().mean(),
+  return std::max(board_.circuit_rate(pair) * count(spines) - rows_[pair.src].find(pair.dst).demand().mean(),
                   Rate());
 }
 

@@ -196,7 +196,7 @@ bool Room::fits_relays(const Claim& claim) {
                                  ? !may_fill_relays(pair, {claim.victims}) || fits_relays_if(pair, claim, {})
                                  : surely_fits_relays(pair, claim);
            if (fits)
-             rotor_bound_.use_up(std::min(rows_[pair.src].find(pair.dst).mean(), board_.fabric().link));
+             rotor_bound_.use_up(std::min(rows_[pair.src].find(pair.dst).mean(), board_.circuit_rate(pair)));
            return fits;
          });
 }
@@ -295,12 +295,12 @@ bool Room::doubts_rotors_left(TorPair pair, const Case& terms) {
 // Spread traffic crowds onto the links that lead round a drained port or ToR. A pair with room on its rotors
 // takes none of them.
 bool Room::doubts_static_links(TorPair pair, const Case& terms) {
-  if (paths_.statics == Rate() || !statics_.may_overflow(pair.src, board_.fabric().link)) return false;
+  if (paths_.statics == Rate() || !statics_.may_overflow(pair.src, board_.circuit_rate(pair))) return false;
   // The estimate reads every row, which a large schedule cannot afford for each of its changes.
   std::vector<StaticLoads::Offer> own;
   add_offers(pair.src, terms, own);
   const std::int64_t dark = std::ssize(terms.victims) + board_.draft().awaited();
-  if (!statics_.may_overflow(pair, own, board_.fabric().link * dark)) return false;
+  if (!statics_.may_overflow(pair, own, board_.scale().fastest_circuit() * dark)) return false;
   const Rate full = board_.fabric().link * kFullPercent / 100;
   const StaticLoads::Offer beyond_rotors = *std::ranges::find(own, pair, &StaticLoads::Offer::pair);
   if (statics_.surely_fits(board_.reviewed_at(), beyond_rotors, full, kTimesOverInDoubt)) return false;
@@ -353,7 +353,7 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   const Time now = board_.reviewed_at();
   const auto surely_fits = [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
-    const Rate most = std::min(rows_[pair.src].find(pair.dst).demand().mean(), link);
+    const Rate most = std::min(rows_[pair.src].find(pair.dst).demand().mean(), board_.circuit_rate(pair));
     return statics_.surely_fits(now, {pair, most}, link * percent / 100);
   };
   if (std::ranges::all_of(claim.victims, surely_fits)) return true;
@@ -389,7 +389,8 @@ inline int Room::carrying(TorPair pair, SpineSet spines, const Case& terms) cons
 }
 
 inline Rate Room::uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const {
-  return entry.demand().beyond(board_.fabric().link, carrying(pair, board_.ports().spines_of(pair), terms));
+  return entry.demand().beyond(board_.circuit_rate(pair),
+                               carrying(pair, board_.ports().spines_of(pair), terms));
 }
 
 HELIO_INNER_LOOP Rate Room::sent_by(TorId src, const Case& terms) const {
@@ -417,7 +418,7 @@ HELIO_INNER_LOOP Rate Room::received_by(TorId dst, const Case& terms, Rate enoug
     const TorPair pair{ports.peer(receiver(dst), first(left)), dst};
     const SpineSet spines = ports.spines_to(receiver(dst), pair.src);
     const Demand demand = rows_[pair.src].find(dst).demand();
-    load -= demand.mean() - demand.beyond(link, carrying(pair, spines, terms));
+    load -= demand.mean() - demand.beyond(board_.circuit_rate(pair), carrying(pair, spines, terms));
     left &= ~spines;
   }
   return load;
@@ -430,7 +431,7 @@ Rate Room::mean_spread() const {
 
 Rate Room::total_uncarried(const Case& terms) const {
   const std::int64_t dark = terms.once_lit ? 0 : board_.draft().awaited() + terms.more_dark;
-  return loads_.total_unplanned + board_.fabric().link * dark;
+  return loads_.total_unplanned + board_.scale().fastest_circuit() * dark;
 }
 
 // Evenly spread traffic takes one rotor hop. A pair's traffic takes two, or several static ones, and every

@@ -33,7 +33,8 @@ Shortfall::Shortfall(const Fabric& fabric, PairPaths& paths, Margins margins)
 }
 
 void Shortfall::add_pair(TorPair pair, Demand demand) {
-  const Rate beyond = demand.beyond(fabric_.link, unused_[pair.dst].value / fabric_.link.value);
+  const Rate circuit = fabric_.circuit_rate(pair.src, pair.dst);
+  const Rate beyond = demand.beyond(circuit, unused_[pair.dst] / circuit);
   unused_[pair.dst] -= demand.mean() - beyond;
   add_overflow(pair, beyond);
 }

@@ -29,7 +29,7 @@ class Shortfall {
 
   // `peers` has the receiver of each of the sender's circuits that carry traffic.
   void add(TorId src, const auto& row, std::span<const TorId> peers) {
-    for (const TorId dst : peers) unused_[dst] += fabric_.link;
+    for (const TorId dst : peers) unused_[dst] += fabric_.circuit_rate(src, dst);
     named_[src] = std::ssize(row.pairs);
     add_overflow({src, kAllTors}, row.remainder);
     for (const auto& pair : row.pairs) add_pair({src, pair.dst}, pair.demand());

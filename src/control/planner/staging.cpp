@@ -149,8 +149,8 @@ bool Staging::adds_to_drained(CrossConnect made) const {
   return std::ranges::any_of(board_.ports().halves(made), [&](CrossConnect half) {
     const SpineSet drained = conditions.drained[sender(half.src)] | conditions.drained[receiver(half.dst)];
     const int circuits = count(board_.ports().spines_of(half.pair()) & (board_.working(half.src) | drained));
-    return board_.next_worth(board_.row(half.src).find(half.dst), circuits, bars_.of(half.pair())) >=
-           kLeastTraffic;
+    return board_.next_worth(half.src, board_.row(half.src).find(half.dst), circuits,
+                             bars_.of(half.pair())) >= kLeastTraffic;
   });
 }
 
@@ -306,7 +306,7 @@ bool Staging::passes_trial(std::span<const CrossConnect> circuits, Time asked_at
   const auto is_needed = [&](CrossConnect half) {
     // A real ToR's other circuits may not take the pair's packets.
     const int others = trials_.sees_all_drops() ? board_.circuits(half.pair()) : 0;
-    return peaks_.peak_of(half.pair()) > board_.fabric().link * others;
+    return peaks_.peak_of(half.pair()) > board_.circuit_rate(half.pair()) * others;
   };
   std::vector<CrossConnect> in_use;
   std::ranges::copy_if(circuits, std::back_inserter(in_use), [&](CrossConnect circuit) {
@@ -357,8 +357,8 @@ std::vector<Victim> Staging::find_victims_at_peak(std::span<const CrossConnect> 
       const TorPair pair = old.pair();
       const SpineSet others = board_.ports().spines_of(pair) & board_.working(old.src) &
                               board_.draft().lit(old.src) & ~only(old.spine);
-      const Rate load =
-          peaks_.put_at_stake(pair).carried(board_.fabric().link, count(faults_.reaching(pair, others)) + 1);
+      const Rate load = peaks_.put_at_stake(pair).carried(board_.circuit_rate(pair),
+                                                          count(faults_.reaching(pair, others)) + 1);
       if (const auto known = std::ranges::find(victims, old, &Victim::circuit); known != victims.end()) {
         known->load = std::max(known->load, load);
       } else if (load > Rate()) {
@@ -414,7 +414,7 @@ std::vector<TorPair> Staging::pairs_short_at_peak() {
   for (const TorId src : peaks_.offered().rows.ids()) {
     for (const PairEntry& entry : peaks_.offered().rows[src].pairs) {
       const TorPair pair{src, entry.dst};
-      const Claim claim = board_.scale().claim({peaks_.peak_of(pair)});
+      const Claim claim = board_.scale().claim(src, {peaks_.peak_of(pair), pair.dst});
       if (claim.worth(board_.circuits(pair) + 1) >= board_.threshold()) pairs.push_back(pair);
     }
   }
@@ -492,7 +492,7 @@ std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, std::
   const CrossConnect circuit = built != move.end() ? *built : move.back();
   if (mover != Mover::kOperator && !board_.ports().duplex()) return circuit.pair();
   const auto carried = [&](CrossConnect half) {
-    const Claim claim = board_.scale().claim(board_.row(half.src).find(half.dst));
+    const Claim claim = board_.scale().claim(half.src, board_.row(half.src).find(half.dst));
     return board_.scale().rate_of(claim.worth(board_.circuits(half.pair()) + 1));
   };
   const Halves halves = board_.ports().halves(circuit);

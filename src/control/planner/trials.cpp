@@ -72,7 +72,7 @@ bool Trials::fits_on_one_link(std::span<const CrossConnect> going) {
   Rate total = peaks_.offered().loads.total_unplanned + peaks_.offered().loads.total_remainder;
   for (const CrossConnect circuit : going) {
     if (holds(board_.working(circuit.src), circuit.spine))
-      total += std::min(peaks_.peak_of(circuit.pair()), board_.fabric().link);
+      total += std::min(peaks_.peak_of(circuit.pair()), board_.circuit_rate(circuit.pair()));
   }
   return total < board_.fabric().link;
 }

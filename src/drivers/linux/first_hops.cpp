@@ -43,7 +43,7 @@ std::span<const Loan> FirstHops::review(Time now, std::span<const Uplink> uplink
   const Duration span = std::max<Duration>(now - since_, 1ms);
   // A sender that backs off would never show how much it wants, so any real use of a full link counts.
   const auto is_free = [&](const Uplink& uplink) {
-    return uplink.may_lend && !(uplink.queued && rate_to(uplink.dst, span) > link_ / 16);
+    return uplink.may_lend && !(uplink.queued && rate_to(uplink.dst, span) > uplink.speed / 16);
   };
   for (std::size_t index = 0; index < uplinks.size(); ++index) {
     const Uplink& uplink = uplinks[index];
@@ -66,8 +66,8 @@ void FirstHops::adjust(std::size_t index, std::span<const Uplink> uplinks, Durat
   const TorId dst = loan.dst != kNoTor ? loan.dst : neediest(uplinks[index], uplinks);
   if (!sent_.contains(dst)) return keep_buckets(loan, 0);
   const auto held = static_cast<std::int64_t>(loan.buckets.count());
-  const std::int64_t fitting = ((link_ * 7 / 8) - rate_to(uplinks[index].dst, span)) * kFlowBuckets /
-                               std::max(rate_to(dst, span), Rate(1));
+  const std::int64_t fitting = ((uplinks[index].speed * 7 / 8) - rate_to(uplinks[index].dst, span)) *
+                               kFlowBuckets / std::max(rate_to(dst, span), Rate(1));
   if (stood_[index] || !is_short(dst, uplinks)) return keep_buckets(loan, std::min(fitting, held - 1));
   loan.dst = dst;
   loan.relay = uplinks[index].dst;

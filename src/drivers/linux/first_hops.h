@@ -22,9 +22,10 @@ class FirstHops {
     bool may_lend = false;  // The far end relays, and is not drained.
     bool queued = false;
     std::uint64_t unrouted = 0;  // As in the far end's Intake.
+    Rate speed;
   };
 
-  FirstHops(Rate link, std::size_t uplinks) : link_(link), loans_(uplinks), stood_(uplinks + 1, true) {}
+  explicit FirstHops(std::size_t uplinks) : loans_(uplinks), stood_(uplinks + 1, true) {}
 
   // The ToR's own servers have sent so much more, by any path.
   void count(TorId dst, Bytes bytes) { sent_[dst] += bytes; }
@@ -43,7 +44,6 @@ class FirstHops {
   [[nodiscard]] TorId neediest(const Uplink& uplink, std::span<const Uplink> uplinks) const;
   void adjust(std::size_t index, std::span<const Uplink> uplinks, Duration span);
 
-  Rate link_;
   std::vector<Loan> loans_;
   std::vector<TorId> returned_;
   std::map<std::pair<TorId, TorId>, Time> barred_until_;  // By relay and destination.

@@ -39,7 +39,7 @@ class LinuxDriver final : public TorDriver {
         drains_(spines_.size()),
         read_at_(clock_()),
         steps_(site, self, arrivals, read_at_) {
-    if (tor.relay) first_hops_.emplace(fabric_.link, drains_.size());
+    if (tor.relay) first_hops_.emplace(drains_.size());
   }
 
   // The kernel stops an eighth of a lease early, so that the queue has drained by the end.
@@ -251,7 +251,8 @@ class LinuxDriver final : public TorDriver {
     for (std::uint32_t index = 0; index < uplinks.size(); ++index) {
       const TorId dst = steering_.far_end(index);
       uplinks[index] = {dst, steering_.leads_to_relay(index) && !drained_.has({.tor = dst}),
-                        uplink_queue(index).waiting > Bytes(), steering_.unrouted_beyond(index)};
+                        uplink_queue(index).waiting > Bytes(), steering_.unrouted_beyond(index),
+                        fabric_.circuit_rate(self_, dst)};
     }
     if (first_hops_->wants_returns()) first_hops_->take_returns(now, steering_.read_returned());
     steering_.lend(first_hops_->review(now, uplinks, static_queued() > Bytes()));

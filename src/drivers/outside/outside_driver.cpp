@@ -191,9 +191,11 @@ class OutsideDriver final : public TorDriver {
     const Port& port = ports_[index];
     if (!greeted_ || port.dst == kNoTor) return;
     const Intake& takes = port.receiver;
+    const Rate speed = fabric_.circuit_rate(self_, port.dst);
     socket_.send(encode(ToAgent::kConfirmation,
                         {index, port.dst.value, port.circuit, takes.mtu == Intake::kAnySize ? 0U : takes.mtu,
-                         takes.ipv4 ? 0U : 1U, takes.ipv6 ? 0U : 1U}));
+                         takes.ipv4 ? 0U : 1U, takes.ipv6 ? 0U : 1U,
+                         static_cast<std::uint64_t>(speed < fabric_.circuit_rate(self_) ? speed.value : 0)}));
   }
 
   void forget_agent() {
@@ -223,9 +225,9 @@ class OutsideDriver final : public TorDriver {
       return bad_input("this program speaks version {}, not {}", tor_api::kVersion, hello.version);
     greeted_ = true;
     socket_.send(
-        encode(ToAgent::kWelcome,
-               {self_.value, fabric_.tors, ports_.size(), static_cast<std::uint64_t>(fabric_.link.value),
-                static_cast<std::uint64_t>(whole_us(steps_.schedule().period()))}));
+        encode(ToAgent::kWelcome, {self_.value, fabric_.tors, ports_.size(),
+                                   static_cast<std::uint64_t>(fabric_.circuit_rate(self_).value),
+                                   static_cast<std::uint64_t>(whole_us(steps_.schedule().period()))}));
     for (std::size_t index = 0; index < ports_.size(); ++index) confirm(index);
     return {};
   }

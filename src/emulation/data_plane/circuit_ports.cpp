@@ -5,7 +5,7 @@ namespace heliostat {
 CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, FrameOutlet& dispatcher)
     : dsts_(fabric.demand_aware.spines, kNoTor),
       ports_(fabric.demand_aware.spines),
-      link_(fabric.link),
+      fabric_(fabric),
       first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
       tor_(tor),
       rounds_(fabric),
@@ -49,6 +49,12 @@ PortSet CircuitPorts::usable_to(TorId dst) const {
   return ports;
 }
 
+Rate CircuitPorts::lit_rate() const {
+  Rate sum;
+  for (const TorId dst : dsts_) sum += dst == kNoTor ? Rate() : fabric_.circuit_rate(tor_, dst);
+  return sum;
+}
+
 std::optional<GrantedPort> CircuitPorts::newest_to(TorId dst) const {
   for (std::size_t port = 0; port < ports_.size(); ++port) {
     if (const auto [to, grant] = newest(port); to == dst && works(port, dst))
@@ -69,7 +75,7 @@ Bytes CircuitPorts::send_frames(PortSet ports, Time start, Time end, Bytes bytes
     Port& port = ports_[index];
     const Time from = std::max(start, port.free_from);
     if (from >= end || bytes <= Bytes()) return;
-    const Bytes taken = std::min(bytes, link_ * (end - from));
+    const Bytes taken = std::min(bytes, fabric_.circuit_rate(tor_, dsts_[index]) * (end - from));
     const Bytes flows(mul_div(of_flows.bytes.value, taken.value, bytes.value));
     of_flows.bytes -= flows;
     dispatcher_.send(SpineId(first_spine_ + index), {tor_, dsts_[index], port.grant, taken, from, end - from,

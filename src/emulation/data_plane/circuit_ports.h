@@ -41,7 +41,8 @@ class CircuitPorts {
   void avoid(const Outages& outages);
 
   [[nodiscard]] PortSet usable_to(TorId dst) const;
-  [[nodiscard]] std::int64_t lit() const { return std::ssize(dsts_) - std::ranges::count(dsts_, kNoTor); }
+  // What all lit ports carry.
+  [[nodiscard]] Rate lit_rate() const;
   // Once all changes are made.
   [[nodiscard]] std::optional<GrantedPort> newest_to(TorId dst) const;
 
@@ -66,7 +67,7 @@ class CircuitPorts {
   boost::container::small_vector<TorId, 16> dsts_;
   std::vector<Port> ports_;
   std::vector<Change> changes_;
-  Rate link_;
+  const Fabric& fabric_;
   std::size_t first_spine_;
   TorId tor_;
   Rounds rounds_;

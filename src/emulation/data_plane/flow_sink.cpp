@@ -28,8 +28,10 @@ FlowSink::FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& ti
 
 FlowSink::Pair& FlowSink::pair_of(Source src) {
   auto found = first_from(pairs_, src.key(), [](const auto& entry) { return entry.first.key(); });
-  if (found == pairs_.end() || src < found->first)
+  if (found == pairs_.end() || src < found->first) {
     found = pairs_.emplace_hint(found, src, std::make_unique<Pair>());
+    found->second->circuit_rate = fabric_.circuit_rate(src.tor, tor_);
+  }
   return *found->second;
 }
 

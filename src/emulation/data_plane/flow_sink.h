@@ -95,6 +95,7 @@ class FlowSink {
     std::int64_t rotor_slots = 0;  // That lead straight here.
     PortSet circuits;              // As in a note.
     int lit = 0;                   // How many those are.
+    Rate circuit_rate;             // Of each.
     Rate streams;                  // On those.
     Time changes_at = kNever;      // The first in either of the next two.
     boost::container::small_flat_multimap<Time, PortChange, 1> later_circuits;

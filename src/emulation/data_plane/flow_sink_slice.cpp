@@ -126,7 +126,8 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
   claims.reserve(shares_.size());
   for (PairPart& share : shares_) {
     for (const Part& part : share.parts) share.given += part.given;
-    const Rate circuits = std::max((fabric_.link * share.pair->lit) - share.pair->streams, Rate());
+    const Rate circuits =
+        std::max((share.pair->circuit_rate * share.pair->lit) - share.pair->streams, Rate());
     share.on_circuits = std::min(share.given, circuits * span);
     share.given -= share.on_circuits;
     on_circuits += share.on_circuits;
@@ -221,7 +222,7 @@ void FlowSink::space_endings(Duration span, const Room& room) {
       free_at = std::min(std::max(free_at, began) + needed, clock_ + span);
       ending.at = std::max(ending.at, free_at);
     };
-    const Rate circuits = fabric_.link * ending.pair->lit;
+    const Rate circuits = ending.pair->circuit_rate * ending.pair->lit;
     pass(tor_free_at, std::min(room.downlinks() + std::max(circuits, room.last_hops), room.servers));
     if (ending.servers.named())
       pass(server_free_at[ending.servers.dst], server_link(fabric_, ending.servers));

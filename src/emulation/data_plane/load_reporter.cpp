@@ -255,16 +255,15 @@ LoadChange LoadReporter::load_of(Time at, TorId src, TorId dst) {
   constexpr Rate kRoundedAway(2);
   const std::vector<FeedRate>& rates = rates_[src.value - first_.value];
   const std::uint16_t count = circuits(src, dst);
+  const Rate each = site_.fabric.circuit_rate(src, dst);
   Rate rate;
   for (auto pair = first_from(rates, dst, &FeedRate::dst); pair != rates.end() && pair->dst == dst; ++pair)
     rate += pair->rate;
   const std::int64_t queues = dst == kAllTors ? installed_.others(src) : 1;
-  rate =
-      std::min(rate, levels_[src.value - first_.value] * queues) - (site_.fabric.link * std::int64_t{count});
+  rate = std::min(rate, levels_[src.value - first_.value] * queues) - (each * std::int64_t{count});
   LoadChange change{src, dst, at, rate > kRoundedAway ? std::min(rate, kMostLoad) : Rate(), count};
   if (rate < Rate() && site_.fabric.relays_over_circuits())
-    change.spare =
-        static_cast<std::uint16_t>((kRoundedAway - rate) * LoadChange::kPartsOfLink / site_.fabric.link);
+    change.spare = static_cast<std::uint16_t>((kRoundedAway - rate) * LoadChange::kPartsOfLink / each);
   return change;
 }
 

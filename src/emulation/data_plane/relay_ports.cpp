@@ -50,13 +50,14 @@ Bytes RelayPorts::send(TorId from, TorId to, const Cargo& cargo, const Outages& 
         port.dst == to && !outages.down(spine_of(port)) && !outages.links.has(spine_of(port), to);
     return leads ? port.free_from : kNever;
   };
+  const Rate speed = fabric_.circuit_rate(from, to);
   Bytes left = cargo.bytes;
   while (left > Bytes() && !ports.empty()) {
     Port& port = *std::ranges::min_element(ports, {}, free_from);
     const Time start = std::clamp(free_from(port), horizon_ - kOldestRelayedFrame, horizon_);
-    const Bytes bytes = std::min(left, fabric_.link * (horizon_ - start));
+    const Bytes bytes = std::min(left, speed * (horizon_ - start));
     if (bytes == Bytes()) break;
-    port.free_from = std::min(start + (bytes / fabric_.link) + 1ns, horizon_);
+    port.free_from = std::min(start + (bytes / speed) + 1ns, horizon_);
     frames[spine_of(port)].circuit_frames.push_back({from,
                                                      to,
                                                      port.grant,

@@ -121,6 +121,7 @@ SendQueue* Sender::find_queue(TorId dst) {
 
 void Sender::link_circuits(SendQueue& queue) const {
   queue.circuits = static_cast<std::uint16_t>(ports_.usable_to(queue.dst).size());
+  queue.circuit_rate = context_.site.fabric.circuit_rate(tor_, queue.dst);
 }
 
 void Sender::admit(std::span<const ArrivalRun> runs) {

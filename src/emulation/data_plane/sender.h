@@ -35,6 +35,7 @@ struct SendQueue {
   std::uint8_t static_links =
       0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
   std::int32_t rotor_slots = 0;
+  ShortRate circuit_rate;              // Of each.
   std::optional<Duration> relay_wait;  // Once it has used relays.
   Bytes incoming;                      // Still to arrive in this step.
   Bytes queued;
@@ -184,7 +185,7 @@ class alignas(64) Sender {
   // sender_step.cpp: how the queues are served during a step.
   std::size_t serve(Time start, Time end);
   void change_ports(Time at);
-  [[nodiscard]] Bytes circuit_capacity(Time start, Time end) const;
+  [[nodiscard]] Bytes circuit_capacity(const SendQueue& queue, Time start, Time end) const;
   void open_queues(Time start, Time end);
   [[nodiscard]] UplinkBudget budget(Duration span) const;
   void plan(const Slice& slice);

@@ -51,15 +51,14 @@ void Sender::change_ports(Time at) {
   }
 }
 
-// Of one circuit. It has none in time that an earlier step has covered.
-Bytes Sender::circuit_capacity(Time start, Time end) const {
-  return context_.site.fabric.link * std::max(end - std::max(start, clock_), 0ns);
+// Of the queue's circuits together. They have none in time that an earlier step has covered.
+Bytes Sender::circuit_capacity(const SendQueue& queue, Time start, Time end) const {
+  return Rate(queue.circuit_rate) * std::max(end - std::max(start, clock_), 0ns) * queue.circuits;
 }
 
 // A queue that its circuits carry whole affects no other, and is done with here. Which do is close to random,
 // so the loop does not branch on it. Flows, and streams that are too much for the servers, open all queues.
 void Sender::open_queues(Time start, Time end) {
-  const Bytes each_circuit = circuit_capacity(start, end);
   for (const CircuitPorts::Change& change :
        ports_.next_change() < end ? ports_.changes() : std::span<const CircuitPorts::Change>()) {
     if (SendQueue* queue = find_queue(change.from)) queue->loses_circuit = true;
@@ -75,7 +74,7 @@ void Sender::open_queues(Time start, Time end) {
   std::size_t opened = 0;
   Bytes closed;
   for (SendQueue& queue : queues_) {
-    const std::int64_t unfit = std::max(queue.incoming - each_circuit * queue.circuits, Bytes()).value;
+    const std::int64_t unfit = std::max(queue.incoming - circuit_capacity(queue, start, end), Bytes()).value;
     const bool opens = (unfit | queue.queued.value | open_all |
                         std::int64_t{std::exchange(queue.loses_circuit, false)}) != 0;
     const Bytes carried = queue.incoming * std::int64_t{!opens};
@@ -104,7 +103,6 @@ UplinkBudget Sender::budget(Duration span) const {
 // Flows ask for all that the servers could bring, so that what they get is a rate, whatever their size.
 // Streams that are too much for the servers wait in the buffer, as they do at a receiver.
 void Sender::plan(const Slice& slice) {
-  const Bytes each_circuit = circuit_capacity(slice.start, slice.end());
   const auto waiting = [&](const SendQueue& queue) { return queue.queued + slice.part_of(queue.incoming); };
   Bytes level;
   if (beyond_servers_) {
@@ -118,10 +116,10 @@ void Sender::plan(const Slice& slice) {
     const Bytes streams = beyond_servers_ ? cut_to(level, *queue, waiting(*queue)) : waiting(*queue);
     Bytes wanted = streams;
     if (queue->flows) wanted += queue->flows->offer(slice.span);
-    Bytes carried = std::min(wanted, each_circuit * queue->circuits);
+    Bytes carried = std::min(wanted, circuit_capacity(*queue, slice.start, slice.end()));
     if (const Time end = end_for(*queue, slice); end < slice.end()) {
       wanted = queue->flows->waiting();
-      carried = std::min(wanted, circuit_capacity(slice.start, end) * queue->circuits);
+      carried = std::min(wanted, circuit_capacity(*queue, slice.start, end));
     }
     while (!shares.empty() && shares.front().dst < queue->dst) shares = shares.subspan(1);
     *allotment = {.unserved = wanted - carried,
@@ -154,7 +152,7 @@ std::int64_t Sender::room_for_first_hops(const Slice& slice) const {
         std::ssize(routes) - std::ranges::count(routes, tor_, &CircuitRoute::first);
     if (first_hops > 0) placed += Rate(share.over_circuits) * first_hops / std::ssize(routes);
   }
-  Rate room = (context_.site.fabric.link * ports_.lit()) - context_.on_circuits_alone;
+  Rate room = ports_.lit_rate() - context_.on_circuits_alone;
   for (const Allotment& allotment : context_.allotments) {
     if (const Bytes own = allotment.sent[Path::kCircuit]; own > Bytes()) room -= own / slice.span;
   }

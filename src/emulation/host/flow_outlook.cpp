@@ -56,12 +56,13 @@ void FlowOutlook::show(Time now, Time until, std::vector<WaitingFlow> waiting) {
   due_ = any ? now + std::max(period_, kRestPerFlow * std::ssize(waiting)) : kNever;
 }
 
-Bytes FlowOutlook::on_circuits(const Source& source, TorId dst, Time from, Time until) const {
+Bytes FlowOutlook::on_circuits(TorId src, TorId dst, Time from, Time until) const {
+  const Source& source = sources_[src.value - first_.value];
   Duration lit{};
   for (const Lit& each : source.circuits) {
     if (each.dst == dst) lit += std::max(std::min(each.until, until) - std::max(each.from, from), 0ns);
   }
-  return fabric_.link * lit;
+  return fabric_.circuit_rate(src, dst) * lit;
 }
 
 // Below zero if the pair did not fill its circuits. One that has no settled step is given an even share of
@@ -76,7 +77,7 @@ Rate FlowOutlook::beside_circuits(TorId src, TorId dst, std::int64_t pairs) cons
     return std::min(direct + (fabric_.fallback_rate(src) - direct) / kHopsOfDetour, fabric_.servers) / pairs;
   }
   const Duration span = source.end - source.start;
-  return (run->bytes / span) - (on_circuits(source, dst, source.start, source.end) / span);
+  return (run->bytes / span) - (on_circuits(src, dst, source.start, source.end) / span);
 }
 
 // `flows` are in order of destination, and then of time.
@@ -104,7 +105,7 @@ void FlowOutlook::estimate(TorId src, Time until, std::span<const WaitingFlow> f
     const Rate beside = beside_circuits(src, dst, pairs);
     const auto sent_by = [&](Time time) {
       const Duration span = std::max(time - since, 0ns);
-      const Bytes room = on_circuits(source, dst, since, time) + (std::max(beside, Rate()) * span) -
+      const Bytes room = on_circuits(src, dst, since, time) + (std::max(beside, Rate()) * span) -
                          (std::max(Rate() - beside, Rate()) * span);
       return std::clamp(room, Bytes(), std::min(bytes, std::min(servers, fabric_.servers) * span));
     };

@@ -43,7 +43,7 @@ class FlowOutlook final : public ArrivalListener {
     bool shows_any = false;
   };
 
-  [[nodiscard]] Bytes on_circuits(const Source& source, TorId dst, Time from, Time until) const;
+  [[nodiscard]] Bytes on_circuits(TorId src, TorId dst, Time from, Time until) const;
   [[nodiscard]] Rate beside_circuits(TorId src, TorId dst, std::int64_t pairs) const;
   void estimate(TorId src, Time until, std::span<const WaitingFlow> flows);
   void pass_on(TorId src, Time start, Time end, std::span<const ArrivalRun> runs);

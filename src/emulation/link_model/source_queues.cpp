@@ -237,7 +237,8 @@ float SourceQueues::find_offer(std::size_t index, Duration span) {
   if (full || lit == circuits_.end()) return queue.arriving + drain;
   // Flows get what lesser streams leave of them, which is reported only where circuits relay.
   const bool after_streams = demands_[index].elastic && fabric_.relays_over_circuits();
-  const float room = after_streams ? spare_on(*lit) : in_mbps(fabric_.link * lit->count);
+  const float room =
+      after_streams ? spare_on(*lit) : in_mbps(fabric_.circuit_rate(tor_, lit->dst) * lit->count);
   queue.on_circuits = std::min(drain, room);
   return queue.arriving + drain - queue.on_circuits;
 }
@@ -259,7 +260,8 @@ float SourceQueues::room_for_flows() const {
   float room = in_mbps(fabric_.servers);
   for (const Queue& queue : queues_) room -= queue.arriving;
   if (!fabric_.relays_over_circuits()) return std::max(room, 0.0F);
-  for (const Circuits& lit : circuits_) room -= in_mbps(fabric_.link * lit.count) - spare_on(lit);
+  for (const Circuits& lit : circuits_)
+    room -= in_mbps(fabric_.circuit_rate(tor_, lit.dst) * lit.count) - spare_on(lit);
   return std::max(room, 0.0F);
 }
 

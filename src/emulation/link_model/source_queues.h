@@ -107,7 +107,8 @@ class alignas(kCacheLineBytes) SourceQueues {
   };
 
   [[nodiscard]] float spare_on(const Circuits& lit) const {
-    return in_mbps(fabric_.link) / LoadChange::kPartsOfLink * static_cast<float>(lit.spare);
+    return in_mbps(fabric_.circuit_rate(tor_, lit.dst)) / LoadChange::kPartsOfLink *
+           static_cast<float>(lit.spare);
   }
   // What streams leave of the links from the servers.
   [[nodiscard]] float room_for_flows() const;

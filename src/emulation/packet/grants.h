@@ -36,9 +36,10 @@ class Grants {
     }
   }
 
-  // Deals out the time that one packet takes on a link. `circuits(src)` counts those that lead here, and
-  // `grant(src)` says whether a source took a turn. `last_hops` counts the circuits that any source may use.
-  void deal(std::int64_t last_hops, auto&& circuits, auto&& grant) {
+  // Deals out the time that one packet takes on a link. `circuits(src)` is the rate of those that lead here,
+  // and `grant(src)` says whether a source took a turn. `last_hops` is that of the circuits that any source
+  // may use.
+  void deal(Rate last_hops, auto&& circuits, auto&& grant) {
     const Fabric& fabric = *fabric_;
     const auto find_room = [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
@@ -48,10 +49,9 @@ class Grants {
     };
     sources_.for_each([&](std::size_t src) {
       Rate& unspent = pairs_[TorId(src)].unspent;
-      for (unspent += fabric.link * circuits(TorId(src)); unspent >= fabric.link; unspent -= fabric.link)
-        find_room(src);
+      for (unspent += circuits(TorId(src)); unspent >= fabric.link; unspent -= fabric.link) find_room(src);
     });
-    take_turns(downlinks_, fallback_ + (fabric.link * last_hops), find_room);
+    take_turns(downlinks_, fallback_ + last_hops, find_room);
     take_turns(servers_, fabric.servers, [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
       if (room == 0 || !grant(TorId(src))) return false;

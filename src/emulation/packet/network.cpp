@@ -72,19 +72,22 @@ bool Network::takes_last_hop_from_rotors(TorId last, TorId dst) const {
   return stations_[last].tor.offers_last_hop(dst) && !downlinks_full(last);
 }
 
-std::int64_t Network::last_hops_into(TorId dst) const {
-  std::int64_t count = 0;
+Rate Network::last_hops_into(TorId dst) const {
+  Rate rate;
   stations_[dst].circuit_sources.for_each([&](std::size_t src) {
     const Tor& relay = stations_[TorId(src)].tor;
-    if (relays_ && !relay.has_flows(dst)) count += relay.circuits_to(dst);
+    if (relays_ && !relay.has_flows(dst))
+      rate += fabric_.circuit_rate(TorId(src), dst) * relay.circuits_to(dst);
   });
-  return count;
+  return rate;
 }
 
 void Network::circuit_up(const LitCircuit& lit) {
   const auto [spine, src, dst] = lit.circuit;
   Station& station = stations_[src];
-  station.uplinks[spine] = {.peer = dst, .last_start = lit.down - packet_time_};
+  station.uplinks[spine] = {
+      .peer = dst,
+      .last_start = lit.down - time_to_send(fabric_.data_plane.packet, fabric_.circuit_rate(src, dst))};
   station.direct[dst].circuits.push_back(spine);
   station.tor.change_circuits(dst, 1);
   stations_[dst].circuit_sources.set(src.value, true);
@@ -207,7 +210,9 @@ bool Network::wake(TorId id, SpineId spine) {
   if (!packet) return false;
   idle.set(spine.value, false);
   uplink.packet = *packet;
-  events_.add(events_.now() + time_to_send(packet->bytes(), fabric_.link), EventKind::kUplinkDone,
+  const bool is_circuit = fabric_.kind_of(spine) == SpineKind::kDemandAware;
+  const Rate speed = is_circuit ? fabric_.circuit_rate(id, uplink.peer) : fabric_.link;
+  events_.add(events_.now() + time_to_send(packet->bytes(), speed), EventKind::kUplinkDone,
               id.value * kMaxSpines + spine.value);
   note_sent(id, uplink.packet);
   return true;

@@ -32,7 +32,7 @@ class Network {
   [[nodiscard]] Bytes peak_buffer() const { return peak_buffer_; }
 
   // The circuits into `dst` whose own pairs have no flows.
-  [[nodiscard]] std::int64_t last_hops_into(TorId dst) const;
+  [[nodiscard]] Rate last_hops_into(TorId dst) const;
 
   // So many more bytes of flows wait at the servers.
   void expect_flows(TorId src, TorId dst, Bytes bytes);

@@ -122,7 +122,9 @@ void Servers::deal_grants(TorId dst) {
   Rack& rack = racks_[dst];
   rack.granting = !rack.grants.sources().empty();
   if (!rack.granting) return;
-  const auto circuits = [&](TorId src) { return network_.tor(src).circuits_to(dst); };
+  const auto circuits = [&](TorId src) {
+    return fabric_.circuit_rate(src, dst) * network_.tor(src).circuits_to(dst);
+  };
   rack.grants.deal(network_.last_hops_into(dst), circuits, [&](TorId src) {
     if (!network_.tor(src).grant(dst)) return false;
     pull_flows(src);

@@ -28,7 +28,10 @@ Tor::Tor(const Fabric& fabric, const Topology& topology, TorId id)
       jitter_(id.value),
       pairs_(fabric.tors),
       statics_(fabric.statics.spines) {
-  for (const TorId dst : pairs_.ids()) pairs_[dst].rotor_slots = std::ssize(topology.rotor_links(id, dst));
+  for (const TorId dst : pairs_.ids()) {
+    pairs_[dst].rotor_slots = std::ssize(topology.rotor_links(id, dst));
+    pairs_[dst].circuit_in_slot = fabric.circuit_rate(id, dst) * fabric.rotors.slot;
+  }
 }
 
 void Tor::add_own(const Packet& packet, bool spread) {
@@ -62,11 +65,11 @@ bool Tor::all_behind(TorId dst) const {
 }
 
 bool Tor::leaves_room(const Pair& pair) const {
-  return pair.own_in_a_row < kPacketsOfFullCircuit && pair.backlog() < link_in_slot_ * pair.circuits;
+  return pair.own_in_a_row < kPacketsOfFullCircuit && pair.backlog() < pair.circuit_in_slot * pair.circuits;
 }
 
 Bytes Tor::kept_for_circuits(const Pair& pair) const {
-  return std::min(link_in_slot_ * pair.circuits, buffer_size_ / 16);
+  return std::min(pair.circuit_in_slot * pair.circuits, buffer_size_ / 16);
 }
 
 Bytes Tor::kept_for_own_slots(const Pair& pair) const {

@@ -95,6 +95,7 @@ class Tor {
     Bytes at_servers;
     Bytes granted;  // Of those.
     std::int64_t circuits = 0;
+    Bytes circuit_in_slot;          // What each of those carries.
     std::int64_t own_in_a_row = 0;  // The packets that those have found waiting since they last found none.
     std::int64_t rotor_slots = 0;   // In a cycle.
     Bytes passed_over;    // The transit that has taken those since it last had one, while its flows waited.

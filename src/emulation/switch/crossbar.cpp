@@ -112,7 +112,7 @@ void Crossbar::meet_dark(Bytes bytes) {
 
 void Crossbar::pass(Time now, HostId from, CircuitFrame frame) {
   if (kind_ != SpineKind::kDemandAware || !joins(from, frame.src, frame.dst)) return meet_dark(frame.bytes);
-  const Bytes carried = std::min(frame.bytes, site_.fabric.link * frame.span);
+  const Bytes carried = std::min(frame.bytes, site_.fabric.circuit_rate(frame.src, frame.dst) * frame.span);
   ledger_.dropped[DropCause::kOverCapacity] += frame.bytes - carried;
   frame.bytes = carried;
   frame.of_flows = std::min(frame.of_flows, carried);

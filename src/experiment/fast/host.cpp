@@ -11,7 +11,7 @@ Host::Host(const Site& site, HostId id, const Trace& trace)
       senders_(site, id, flow_reads_, sent_),
       receivers_(site, id, senders_.paths(), senders_.grain().piece(), senders_.outlet(), received_),
       agent_(site, id, senders_, flow_reads_),
-      needs_(site.fabric.link),
+      needs_(site.fabric),
       loads_(site, id) {}
 
 Result<> Host::meter(Window& window) {

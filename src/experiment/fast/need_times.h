@@ -11,7 +11,7 @@ namespace heliostat::fast {
 // far ahead of the circuits.
 class NeedTimes {
  public:
-  explicit NeedTimes(Rate link) : link_(link) {}
+  explicit NeedTimes(const Fabric& fabric) : fabric_(fabric) {}
 
   // Takes one window's changes, the circuits' in order of time, and adds the events that an agent would log.
   void follow(std::span<const DemandMeter::NeedChange> needs, std::span<const CircuitChange> circuits,
@@ -37,7 +37,7 @@ class NeedTimes {
 
   void take(const DemandMeter::NeedChange& need) {
     update(need.src, need.dst, [&](Pair& pair) {
-      pair.needs.set_rate(need.at, need.rate, link_);
+      pair.needs.set_rate(need.at, need.rate, fabric_.circuit_rate(need.src, need.dst));
       pair.needs.meet(pair.circuits);
     });
   }
@@ -50,7 +50,7 @@ class NeedTimes {
     return CircuitUp{change.circuit, change.epoch, change.at, needed_at, change.times};
   }
 
-  Rate link_;
+  const Fabric& fabric_;
   boost::unordered_flat_map<std::uint32_t, Pair> pairs_;  // That have a circuit, or are due one.
 };
 

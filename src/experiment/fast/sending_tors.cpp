@@ -125,7 +125,9 @@ void SendingTors::change_rate(const TrafficChange& change) {
   tor.changed_at = change.at;
   auto pair = first_from(tor.pairs, change.dst, &Pair::dst);
   if (pair == tor.pairs.end() || pair->dst != change.dst) {
-    pair = tor.pairs.insert(pair, {change.dst});
+    pair = tor.pairs.insert(
+        pair,
+        {.dst = change.dst, .circuit_rate = in_bits(site_.fabric.circuit_rate(change.src, change.dst))});
     if (change.dst != kAllTors) {
       pair->circuits = static_cast<std::uint16_t>(std::ranges::count(ports_of(change.src), change.dst));
       pair->rotor_slots = static_cast<std::int32_t>(paths_.rotor_slots(change.src, change.dst));

@@ -76,6 +76,7 @@ class SendingTors final : public TorQueues {
     TorId dst;
     std::uint16_t circuits = 0;
     std::int32_t rotor_slots = 0;
+    BitRate circuit_rate;  // Of each.
     BitRate rate;
     BitRate tallied;  // What the tally takes it to send, or -1 if some of that is off its circuits.
     std::unique_ptr<SteadyTally> tally;
@@ -136,7 +137,7 @@ class SendingTors final : public TorQueues {
   bool allot_alone(Time at, TorId tor, Pair& pair, BitRate before, BitRate carried);
   [[nodiscard]] Allotment allotment_of(const Pair& pair) const;
   [[nodiscard]] BitRate carried_of(const Pair& pair) const {
-    return std::min(pair.rate, link_ * pair.circuits);
+    return std::min(pair.rate, pair.circuit_rate * pair.circuits);
   }
   void leave_steady(Time at, TorId tor);
   void tally(Time at, TorId tor, Pair& pair, const EnumArray<Path, Bytes>& sent, double waited_byte_nanos);
@@ -145,7 +146,7 @@ class SendingTors final : public TorQueues {
   void change_on_circuits(Time at, Tor& tor, BitRate by);
   // Whether its circuits carry all of the pair, so that it affects no other, and no receiver.
   [[nodiscard]] bool is_apart(const Pair& pair) const {
-    return pair.rate <= (circuits_fit_ ? link_ * pair.circuits : BitRate());
+    return pair.rate <= (circuits_fit_ ? pair.circuit_rate * pair.circuits : BitRate());
   }
   void set_steady_sums(Time at, Tor& tor, BitRate accepted, double waiting);
 
@@ -160,7 +161,6 @@ class SendingTors final : public TorQueues {
 
   const Site& site_;
   TorId first_;
-  BitRate link_ = in_bits(site_.fabric.link);
   // No receiver can lack room for what circuits bring, so that counts as delivered here.
   bool circuits_fit_ = site_.fabric.servers_keep_up();
   Ledger& ledger_;

@@ -70,7 +70,7 @@ void SendingTors::keep_steady(Time at, TorId tor) {
   if (circuits_fit_) change_on_circuits(at, steady, on_circuits - steady.on_circuits);
   waits.finish(paths_.uplinks(tor), kBitRateSpan, rates_->rotor_transit, false);
   for (std::size_t index = 0; Pair & pair : site_.pairs != nullptr ? steady.pairs : std::span<Pair>()) {
-    if (pair.rate <= link_ * pair.circuits) {
+    if (pair.rate <= pair.circuit_rate * pair.circuits) {
       tally_on_circuits(at, tor, pair, pair.rate);
     } else {
       tally(at, tor, pair, allotments_[index].sent, waits.byte_nanos_of(index));

@@ -141,7 +141,7 @@ std::vector<StandingJob> standing_jobs(const Fabric& fabric, std::span<const Res
     for (const Circuit& circuit : view.placed) {
       if (!std::ranges::binary_search(circuits, circuit)) continue;
       job.circuits.push_back(circuit);
-      held[{circuit.src, circuit.dst}] += fabric.link;
+      held[{circuit.src, circuit.dst}] += fabric.circuit_rate(circuit.src, circuit.dst);
     }
     for (const auto& [src, dst, rate] : view.pairs) {
       if (const Rate most = held[{src, dst}]; most > Rate())

@@ -93,9 +93,10 @@ void ReservationCheck::require_whole(const Job& job) const {
     wanted[{src, dst}] = std::max(wanted[{src, dst}], rate);
     if (fabric_.demand_aware.duplex) wanted[{dst, src}] = std::max(wanted[{dst, src}], rate);
   }
-  for (const Circuit& circuit : job.circuits) wanted[{circuit.src, circuit.dst}] -= fabric_.link;
+  for (const Circuit& circuit : job.circuits)
+    wanted[{circuit.src, circuit.dst}] -= fabric_.circuit_rate(circuit.src, circuit.dst);
   for (const auto& [pair, left] : wanted) {
-    require(left <= Rate() && left + fabric_.link > Rate(), Check::kRequests,
+    require(left <= Rate() && left + fabric_.circuit_rate(pair.first, pair.second) > Rate(), Check::kRequests,
             "job {} has the wrong number of circuits for {}->{}", job.asked.job, pair.first, pair.second);
   }
 }

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "control/controller/requests/request_fence.h"
 #include "control/controller/requests/request_text.h"
-#include "fabric/rack_classes.h"
 
 namespace heliostat {
 namespace {
@@ -231,10 +230,9 @@ JobReadiness NoticeHandler::readiness(const Forecaster& forecaster, std::string_
         if (dst != kNoTor && switches_.carries({spine, src, dst})) lit.push_back(dst);
       }
     }
-    const int wanted = std::min<int>(pair.circuits, shared_spines(state_.fabric(), pair.src, pair.dst));
-    ready.circuits_wanted += wanted;
+    ready.circuits_wanted += pair.circuits;
     ready.circuits_lit +=
-        std::clamp<std::int64_t>(std::ranges::count(lit, pair.dst) - pair.beside, 0, wanted);
+        std::clamp<std::int64_t>(std::ranges::count(lit, pair.dst) - pair.beside, 0, pair.circuits);
   }
   return ready;
 }

@@ -11,7 +11,7 @@ Rate LeaderView::load_of(const Circuit& circuit) const {
       others +=
           spine != circuit.spine && state.wiring().has({spine, src, dst}) && switches.usable(spine) ? 1 : 0;
     // That is its share, or all that the pair's other circuits cannot carry if that is more.
-    return std::max(rate / (others + 1), rate - site.fabric.link * others);
+    return std::max(rate / (others + 1), rate - site.fabric.circuit_rate(src, dst) * others);
   };
   const Rate out = one_way(circuit.src, circuit.dst);
   return site.fabric.demand_aware.duplex ? out + one_way(circuit.dst, circuit.src) : out;

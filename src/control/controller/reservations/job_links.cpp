@@ -9,14 +9,14 @@ namespace {
 void for_each_link(const Fabric& fabric, std::span<const ReservedPair> pairs, const auto& take) {
   for (const auto& [src, dst, rate] : pairs) {
     if (!fabric.demand_aware.duplex) {
-      take(JobLink(src, dst), circuits_for(fabric, rate));
+      take(JobLink(src, dst), circuits_for(fabric, ReservedPair{src, dst, rate}));
       continue;
     }
     const auto back = std::ranges::lower_bound(pairs, ReservedPair{dst, src});
     const bool has_back = back != pairs.end() && back->src == dst && back->dst == src;
     if (has_back && dst < src) continue;
     take(JobLink(std::min(src, dst), std::max(src, dst)),
-         circuits_for(fabric, has_back ? std::max(rate, back->rate) : rate));
+         circuits_for(fabric, ReservedPair{src, dst, has_back ? std::max(rate, back->rate) : rate}));
   }
 }
 

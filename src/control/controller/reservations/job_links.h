@@ -20,8 +20,9 @@ std::vector<Circuit> both_halves(const Fabric& fabric, std::vector<Circuit> link
 std::vector<Circuit> links_only_in(const Fabric& fabric, std::span<const Circuit> one,
                                    std::span<const Circuit> other);
 
-inline std::int64_t circuits_for(const Fabric& fabric, Rate rate) {
-  return (rate.value + fabric.link.value - 1) / fabric.link.value;
+inline std::int64_t circuits_for(const Fabric& fabric, const ReservedPair& pair) {
+  const Rate each = fabric.circuit_rate(pair.src, pair.dst);
+  return (pair.rate + each - Rate(1)) / each;
 }
 // These two require sorted pairs. The first counts both halves of a duplex link. The second is sorted, and
 // names each link as often as it is needed, but no more often than there are spines.

@@ -13,7 +13,7 @@ Checked<> check_pairs(const Fabric& fabric, std::span<const ReservedPair> pairs)
     if (last != nullptr && last->src == pair.src && last->dst == pair.dst)
       return bad_input("it names the pair from ToR {} to ToR {} twice", pair.src, pair.dst);
     last = &pair;
-    const std::int64_t circuits = circuits_for(fabric, pair.rate);
+    const std::int64_t circuits = circuits_for(fabric, pair);
     if (const int spines = shared_spines(fabric, pair.src, pair.dst); circuits > spines) {
       return because(
           Reason::kNoPort,

@@ -5,9 +5,12 @@
 namespace heliostat::planning {
 namespace {
 
-constexpr Worth kSmallPair = kFullLink / 4;
 constexpr std::uint8_t kFits = 1;       // In place of a review: the need had spare ports when it was offered.
 constexpr std::size_t kNeedsAhead = 4;  // Whose ports are being loaded.
+
+bool is_small(const Board& board, Need need) {
+  return need.worth < board.scale().full_circuit(need.pair) / 4;
+}
 
 }  // namespace
 
@@ -28,16 +31,17 @@ inline bool Auction::hopeful(Need need) const {
 // A pair far below the default threshold repays a search for chains and trades only if demand is steady, or
 // while most of its sender's circuits are still drafts, which move for nothing.
 inline bool Auction::repays_search(Need need) const {
-  return need.worth >= kSmallPair || is_guess(need.worth) || ledger_.margins().smallest() ||
+  return !is_small(board_, need) || is_guess(need.worth) || ledger_.margins().smallest() ||
          board_.draft().mostly_drafted(need.pair.src);
 }
 
 // The circuits that the pair will still lack. One that is not full is its last, and needs no look at its row.
 inline int Auction::lacks_after(Need need) const {
-  if (!is_guess(need.worth) && need.worth < kFullLink) return 0;
+  if (!is_guess(need.worth) && need.worth < board_.scale().full_circuit(need.pair)) return 0;
   const PairEntry entry = board_.row(need.pair.src).find(need.pair.dst);
-  const int wanted =
-      is_guess(need.worth) ? entry.guessed : board_.scale().claim(entry).wanted(board_.threshold());
+  const int wanted = is_guess(need.worth)
+                         ? entry.guessed
+                         : board_.scale().claim(need.pair.src, entry).wanted(board_.threshold());
   return wanted - count(board_.ports().spines_of(need.pair)) - 1;
 }
 
@@ -169,7 +173,7 @@ inline bool Auction::fit(Need need, Effort& effort) {
 
 // Where both sides have room, a chain may open up through a change at any other ToR, which wakes nobody here.
 Time Auction::next_search(Time now, Need need, Time since) const {
-  if (need.worth < kSmallPair || board_.floor(need.pair) >= board_.threshold()) return kNever;
+  if (is_small(board_, need) || board_.floor(need.pair) >= board_.threshold()) return kNever;
   const Duration waited = std::min<Duration>(now - since, 16 * board_.flight_time());
   return now + std::max(staging_.retry_after(), waited / 4);
 }
@@ -245,8 +249,9 @@ void Auction::trade_next(Effort& effort) {
 // A pair that lacks whole links is the first to overflow its routes, so what a move takes dark of its traffic
 // is likely to be dropped. Only a pair that is worse off makes up for that soon.
 bool Auction::hurts_needier(const Proposal& proposal, Need need) const {
-  return !ledger_.margins().smallest() && board_.most_left_by({proposal.move.data(), proposal.move.size()}) >
-                                              std::max(board_.unserved(need.pair), board_.fabric().link * 2);
+  return !ledger_.margins().smallest() &&
+         board_.most_left_by({proposal.move.data(), proposal.move.size()}) >
+             std::max(board_.unserved(need.pair), board_.circuit_rate(need.pair) * 2);
 }
 
 // Undoing a circuit of the stage in hand costs nothing, so it is held down no longer than a spare port is. A

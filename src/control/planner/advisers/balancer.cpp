@@ -76,7 +76,7 @@ Move Balancer::find_one_for_two(Need need, Effort& effort) const {
   const PortTable& ports = board_.ports();
   Move best;
   if (!ports.duplex()) return best;
-  Rate least = Rate() - board_.fabric().link / 2;
+  Rate least = Rate() - board_.circuit_rate(need.pair) / 2;
   const Worth most = std::min(Margins::least_to_evict(need.worth), kLocked);
   const SpineSet spines =
       ports.cheaper_than(sender(need.pair.src), most) & ports.cheaper_than(receiver(need.pair.dst), most);
@@ -117,7 +117,7 @@ bool Balancer::relieve(Side side, Effort& effort) {
     const TorPair pair = pair_of(side, waiter.peer);
     if (waiter.worth < board_.threshold() || board_.conditions().stale(pair)) continue;
     effort.work += kWorkPerNeed;
-    if (board_.unserved(pair) < board_.fabric().link * 2) continue;
+    if (board_.unserved(pair) < board_.circuit_rate(pair) * 2) continue;
     if (effort.now < ledger_.proven_to_share(pair)) {
       bars.overfull().add(side);
     } else {

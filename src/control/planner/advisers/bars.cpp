@@ -19,7 +19,7 @@ Bars::Bars(const Fabric& fabric, const WorkingFabric& working)
       paths_(working),
       rotor_hops_(count_rotor_hops()),
       link_(fabric.link),
-      scale_(link_),
+      scale_(fabric),
       threshold_(fabric.planner.threshold(link_)),
       lowest_(fabric.planner.lowest_bar(link_)),
       beside_guesses_(scale_.worth_of(std::min(link_ / 8, threshold_))),

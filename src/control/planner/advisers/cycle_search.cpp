@@ -3,7 +3,7 @@
 namespace heliostat::planning {
 
 bool evens_out(const Board& board, CrossConnect circuit) {
-  const Rate link = board.fabric().link;
+  const Rate link = board.circuit_rate(circuit.pair());
   const Rate left = board.unserved(circuit.pair()) - link;
   return left >= link && board.most_left_by({&circuit, 1}) <= left;
 }

@@ -52,7 +52,8 @@ Rate Ledger::added_overflow(std::span<const CrossConnect> move) const {
   boost::container::flat_map<Side, Rate> more;
   for (const auto& [pair, circuits] : gained) {
     const Demand demand = board_.row(pair.src).find(pair.dst).demand();
-    const Rate after = demand.beyond(board_.fabric().link, std::max(board_.circuits(pair) + circuits, 0));
+    const Rate after =
+        demand.beyond(board_.circuit_rate(pair), std::max(board_.circuits(pair) + circuits, 0));
     for (const Side side : {sender(pair.src), receiver(pair.dst)})
       more[side] += after - board_.unserved(pair);
   }
@@ -102,7 +103,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   prefetch_line(loads_.unplanned[receiver(entry.dst)]);
   const TorPair pair{src, entry.dst};
   const Time heard_at = board_.row(src).heard_at;
-  const Claim claim = board_.scale().claim(entry);
+  const Claim claim = board_.scale().claim(src, entry);
   const int circuits = count(spines);
   const Worth bar = bars_.of(pair);
   const int wanted = claim.wanted(bar);
@@ -141,8 +142,8 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
           std::min(claim.in_use(), circuits))
     board_.mark(src);
 
-  const Rate unplanned = entry.demand().beyond(board_.fabric().link, circuits);
-  const Rate before = account.entry.demand().beyond(board_.fabric().link, account.circuits);
+  const Rate unplanned = entry.demand().beyond(board_.circuit_rate(pair), circuits);
+  const Rate before = account.entry.demand().beyond(board_.circuit_rate(pair), account.circuits);
   account.entry = entry;
   account.offered = account.offered && account.circuits == circuits;
   account.circuits = static_cast<SpineCount>(circuits);
@@ -153,7 +154,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     loads_.changed.add(receiver(pair.dst));
   }
   account.unwanted = static_cast<std::int16_t>(claim.worth(std::max(wanted, circuits) + 1));
-  const Worth waiting = board_.with_reverse(pair, board_.next_worth(entry, circuits, bar));
+  const Worth waiting = board_.with_reverse(pair, board_.next_worth(src, entry, circuits, bar));
   if (std::abs(waiting - account.waiting) * kPriceSteps > account.waiting) {
     account.offered = account.offered && waiting < account.waiting;
     set_waiting(pair, std::exchange(account.waiting, static_cast<std::int16_t>(waiting)), waiting);
@@ -192,7 +193,7 @@ inline void Ledger::book(TorId src) {
         (account->unwanted != 0 && account->unwanted >= bars_.of(pair)))
       book(src, entry, spines, *account);
     if (entry.share != kAlways) [[unlikely]]
-      bursts += Demand{entry.rate}.beyond(board_.fabric().link, account->circuits);
+      bursts += Demand{entry.rate}.beyond(board_.circuit_rate(pair), account->circuits);
     unwanted = std::max(unwanted, account++->unwanted);
   }
   close_before(kNoTor);
@@ -200,7 +201,7 @@ inline void Ledger::book(TorId src) {
   loads_.senders[src].heaviest_unwanted = unwanted;
   if (const SpineSet dark = working & ~board_.draft().lit(src); dark != 0) {
     const SpineSet needed = dark & ~board_.ports().own_cheaper_than(sender(src), board_.threshold());
-    bars_.note_dark(src, board_.fabric().link * count(needed), loads_);
+    bars_.note_dark(src, board_.fabric().circuit_rate(src) * count(needed), loads_);
   }
   loads_.senders[src].bursts = std::min(bursts, kMaxDemand);
 }
@@ -238,7 +239,7 @@ void Ledger::catch_up(Effort& effort) {
 void Ledger::update_bars(Effort& effort) {
   bars_due_ = effort.now + kBarsPeriod;
   bars_.update(effort, loads_, board_.findings().changed);
-  bars_.note_dark(board_.fabric().link * board_.draft().awaited(), effort);
+  bars_.note_dark(board_.scale().mean_circuit() * board_.draft().awaited(), effort);
 }
 
 }  // namespace heliostat::planning

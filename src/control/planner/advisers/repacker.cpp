@@ -80,7 +80,7 @@ std::optional<TorPair> Repacker::cut_to_one_stage(Move& move) {
   const std::int64_t most = std::clamp<std::int64_t>(staging_.most_dark(), 2, kLongestMove);
   if (std::ssize(move) <= most + 1) return std::nullopt;
   const auto worth = [&](const CrossConnect& circuit) {
-    const Claim claim = board_.scale().claim(board_.row(circuit.src).find(circuit.dst));
+    const Claim claim = board_.scale().claim(circuit.src, board_.row(circuit.src).find(circuit.dst));
     return claim.worth(board_.circuits(circuit.pair()));
   };
   const auto cut =

@@ -15,7 +15,7 @@ void Greedy::first_fit(Effort& effort) {
   const auto offer = [&](TorId src, const PairEntry& entry) {
     const TorPair pair{src, entry.dst};
     const Worth worth =
-        board_.with_reverse(pair, board_.next_worth(entry, board_.circuits(pair), board_.threshold()));
+        board_.with_reverse(pair, board_.next_worth(src, entry, board_.circuits(pair), board_.threshold()));
     if (worth > 0) needs_.push(need_of(pair, worth), worth);
   };
   for (const TorId src : id_range<TorId>(0, board_.fabric().tors)) {

@@ -110,7 +110,7 @@ void Helios::gather_demand(TorId src) {
         ++left.leaving;
       }
     });
-    if (worth(left) > 0) left_[src].push_back(left);
+    if (worth(src, left) > 0) left_[src].push_back(left);
   }
 }
 
@@ -120,9 +120,9 @@ void Helios::gather_candidates(TorId src, Spine spine) {
   for (const Left& left : left_[src]) {
     const TorId dst = left.pair.dst;
     if (locked(receiver(dst), spine) || board_.ports().joining({src, dst}, only(spine)) == 0) continue;
-    Worth both = worth(left);
+    Worth both = worth(src, left);
     if (board_.ports().duplex())
-      both = worth_of_link(both, board_.next_worth(board_.row(dst).find(src), left.circuits, 1));
+      both = worth_of_link(both, board_.next_worth(dst, board_.row(dst).find(src), left.circuits, 1));
     candidates_[src].push_back({dst, static_cast<std::int16_t>(both)});
   }
 }
@@ -132,7 +132,7 @@ void Helios::serve(TorPair pair) {
       std::ranges::find(left_[pair.src], pair.dst, [](const Left& each) { return each.pair.dst; });
   if (left == left_[pair.src].end()) return;  // Only its reverse wanted the link.
   ++left->circuits;
-  if (worth(*left) == 0) left_[pair.src].erase(left);
+  if (worth(pair.src, *left) == 0) left_[pair.src].erase(left);
 }
 
 }  // namespace heliostat::planning

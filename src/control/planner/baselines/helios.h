@@ -30,10 +30,11 @@ class Helios final : public RoundStrategy {
 
   // A circuit on a drained port still carries its traffic, so its replacement gets only ports that no pair
   // wants.
-  [[nodiscard]] Worth worth(const Left& left) const {
-    const Worth next = board_.next_worth(left.pair, left.circuits, board_.threshold());
+  [[nodiscard]] Worth worth(TorId src, const Left& left) const {
+    const Worth next = board_.next_worth(src, left.pair, left.circuits, board_.threshold());
     if (left.leaving == 0 || next == 0) return next;
-    return std::max(board_.next_worth(left.pair, left.circuits + left.leaving, board_.threshold()), kFreed);
+    return std::max(board_.next_worth(src, left.pair, left.circuits + left.leaving, board_.threshold()),
+                    kFreed);
   }
   void begin_solving(Effort& effort);
   void begin_spine();

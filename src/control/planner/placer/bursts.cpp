@@ -72,7 +72,7 @@ bool Bursts::is_burst() const {
     SpineSet unnamed = ports.cheaper_than(from, kLocked) & ~ports.unused(from);
     for (const PairDemand& pair : row.pairs) {
       const SpineSet spines = ports.spines_to(from, pair.dst);
-      const Claim claim = board_.scale().claim({pair.rate, pair.dst, pair.share});
+      const Claim claim = board_.scale().claim(row.src, {pair.rate, pair.dst, pair.share});
       needs += std::max(claim.wanted(board_.threshold()) - count(spines), 0);
       unnamed &= ~spines;
     }

@@ -18,7 +18,7 @@ class MaskPlacer final : public Placer {
       : board_(board),
         ledger_(ledger),
         staging_(staging),
-        link_(board.fabric().link.value),
+        scale_(board.scale()),
         sides_(2 * board.fabric().tors),
         lacks_(kUsualItemsATor * board.fabric().tors),
         stage_(kUsualItemsATor * board.fabric().tors) {}
@@ -74,12 +74,13 @@ class MaskPlacer final : public Placer {
   void add_to_receiver(const Lack& lack, int sign);
   void add_to_receivers(std::size_t from);
   void find_needs(std::size_t from, Effort& effort);
+  [[nodiscard]] std::int64_t link_of(TorPair pair) const { return scale_.circuit_rate(pair).value; }
   [[nodiscard]] Worth next_worth(const Lack& lack) const {
-    return board_.scale().claim({lack.rate, lack.pair.dst, lack.share}).worth(lack.circuits + 1);
+    return scale_.claim(lack.pair.src, {lack.rate, lack.pair.dst, lack.share}).worth(lack.circuits + 1);
   }
   [[nodiscard]] bool is_contested(TorPair pair) const {
-    return (int{sides_[sender(pair.src)].is_contested(link_)} |
-            int{sides_[receiver(pair.dst)].is_contested(link_)}) != 0;
+    return (int{sides_[sender(pair.src)].is_contested(link_of(pair))} |
+            int{sides_[receiver(pair.dst)].is_contested(link_of(pair))}) != 0;
   }
   [[nodiscard]] Spine best_spine(const Ports& from, const Ports& to) const;
   void make_room_in_stage();
@@ -99,7 +100,7 @@ class MaskPlacer final : public Placer {
   const Board& board_;
   const Ledger& ledger_;
   Staging& staging_;
-  const std::int64_t link_;
+  const WorthScale scale_;
   IdVector<Side, Ports> sides_;
   Mask prompt_ = 0;  // The spines that are not slow.
   Time began_;
@@ -114,7 +115,7 @@ class MaskPlacer final : public Placer {
 template <class Mask>
 [[gnu::always_inline]] inline void MaskPlacer<Mask>::add_to_receiver(const Lack& lack, int sign) {
   Ports& to = sides_[receiver(lack.pair.dst)];
-  const std::int64_t beyond = sign * (lack.rate.value - (link_ * lack.circuits));
+  const std::int64_t beyond = sign * (lack.rate.value - (link_of(lack.pair) * lack.circuits));
   Ports::raise(to.unserved, beyond);
   Ports::raise(to.uncarried, beyond);
 }
@@ -158,7 +159,8 @@ template <class Mask>
 template <class Mask>
 [[gnu::always_inline]] inline void MaskPlacer<Mask>::meet(Lack& lack, Spine spine, Worth worth, bool swaps) {
   const auto [src, dst] = lack.pair;
-  const auto served = static_cast<std::int32_t>(std::min(lack.rate.value - (link_ * lack.circuits++), link_));
+  const std::int64_t link = link_of(lack.pair);
+  const auto served = static_cast<std::int32_t>(std::min(lack.rate.value - (link * lack.circuits++), link));
   sides_[sender(src)].unserved -= served;
   sides_[receiver(dst)].unserved -= served;
   connect({spine, src, dst}, worth, swaps);
@@ -170,7 +172,7 @@ template <class Mask>
   const Ports& from = sides_[sender(lack.pair.src)];
   const Ports& to = sides_[receiver(lack.pair.dst)];
   make_room_in_stage();
-  const Claim claim = board_.scale().claim({lack.rate, lack.pair.dst, lack.share});
+  const Claim claim = scale_.claim(lack.pair.src, {lack.rate, lack.pair.dst, lack.share});
   for (Worth worth = claim.worth(lack.circuits + 1); worth >= board_.threshold();
        worth = claim.worth(lack.circuits + 1)) {
     if ((from.spare & to.spare) == 0) return true;

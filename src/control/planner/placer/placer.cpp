@@ -47,7 +47,8 @@ std::span<const Placed> MaskPlacer<Mask>::end_stage(Plan& plan) {
     change.spine = SpineId(first_spine.value + placed.circuit.spine);
     change.src = placed.circuit.src;
     change.dst = placed.circuit.dst;
-    if (placed.worth < kFullLink / 2) plan.unneeded.push_back(board_.draft().circuit_of(placed.circuit));
+    if (placed.worth < scale_.full_circuit(placed.circuit.pair()) / 2)
+      plan.unneeded.push_back(board_.draft().circuit_of(placed.circuit));
   }
   return stage;
 }

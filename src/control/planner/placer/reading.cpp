@@ -45,7 +45,7 @@ void MaskPlacer<Mask>::begin(Effort& effort) {
       const Spine spine = Ports::lowest(left);
       for (Ports* ports : {&from, &sides_[receiver(from.peer[spine])]}) {
         ports->dark |= Ports::bit(spine);
-        Ports::raise(ports->uncarried, link_);
+        Ports::raise(ports->uncarried, link_of({src, from.peer[spine]}));
       }
     }
   }
@@ -89,7 +89,7 @@ template <class Mask>
   if (lacks_.size() < needs_ + pairs.size()) lacks_.resize(2 * (needs_ + pairs.size()));
   Ports& from = sides_[sender(src)];
   const std::uint16_t row = ++from.rows_read;
-  const std::int64_t link = link_;
+  const WorthScale scale = scale_;
   Mask named = 0;
   std::int64_t unserved = 0;
   Lack* end = nullptr;
@@ -100,7 +100,7 @@ template <class Mask>
     for (const auto& pair : pairs) {
       const Mask spines = from.spines_to(pair.dst);
       const int circuits = Ports::size_of(spines);
-      const std::int64_t beyond = pair.rate.value - (link * circuits);
+      const std::int64_t beyond = pair.rate.value - (scale.circuit_rate({src, pair.dst}).value * circuits);
       named |= spines;
       unserved += std::max<std::int64_t>(beyond, 0);
       end->pair.src = src;
@@ -118,7 +118,7 @@ template <class Mask>
   from.remainder = remainder;
   from.unserved = from.uncarried = 0;
   Ports::raise(from.unserved, unserved);
-  Ports::raise(from.uncarried, unserved + (link * Ports::size_of(from.dark & named)));
+  Ports::raise(from.uncarried, unserved + (link_of({src, src}) * Ports::size_of(from.dark & named)));
   // A guess may be for a pair that has just ended, and then keeps its circuits.
   const auto idle = static_cast<Mask>(from.guessed ? 0 : ~(named | from.spare | from.fixed));
   from.release(idle);

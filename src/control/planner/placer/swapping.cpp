@@ -23,7 +23,8 @@ auto MaskPlacer<Mask>::list_swaps(Time now, Side staying, Side near, Worth& budg
   const Ports& ports = sides_[near];
   const Margins& margins = ledger_.margins();
   const Worth bar = std::max(ledger_.bars().at(near), kLeastTraffic + 1);
-  const Worth charge_if_placed = margins.shift_charge(kFullLink, std::max<Duration>(now - began_, 1ns));
+  const Worth full = scale_.full_circuit({tor_of(near), tor_of(near)});  // The most of any circuit there.
+  const Worth charge_if_placed = margins.shift_charge(full, std::max<Duration>(now - began_, 1ns));
   const Mask fresh = ports.fresh_in(stage_number_);
   for (auto left = static_cast<Mask>(sides_[staying].spare & ~(ports.spare | ports.fixed | fresh)); left != 0;
        left = Ports::but_lowest(left)) {
@@ -31,7 +32,7 @@ auto MaskPlacer<Mask>::list_swaps(Time now, Side staying, Side near, Worth& budg
     const TorId peer = ports.peer[spine];
     const bool placed = (ports.placed & Ports::bit(spine)) != 0;
     const Worth on_board = board_.ports().own_cost(near, spine);
-    const Worth price = placed ? kFullLink : on_board;
+    const Worth price = placed ? full : on_board;
     const Worth charge = margins.shift_charge(price);
     budget = std::min(budget, price);
     end->near = near;
@@ -50,9 +51,10 @@ bool MaskPlacer<Mask>::may_take_dark(CrossConnect lit, std::int64_t unheard) {
   const Ports& from = sides_[sender(lit.src)];
   const Ports& to = sides_[receiver(lit.dst)];
   const std::int64_t own_dark = 1 + Ports::size_of(from.spines_to(lit.dst) & from.dark);
-  const Room::Bounds bounds{.sent = Rate(from.uncarried + link_),
-                            .received = Rate(to.uncarried + link_),
-                            .own = Rate(std::min(from.unserved, to.unserved) + (link_ * own_dark)),
+  const std::int64_t link = link_of(lit.pair());
+  const Room::Bounds bounds{.sent = Rate(from.uncarried + link),
+                            .received = Rate(to.uncarried + link),
+                            .own = Rate(std::min(from.unserved, to.unserved) + (link * own_dark)),
                             .remainder = from.remainder,
                             .more_dark = unheard + static_cast<std::int64_t>(staged_) + 1};
   return staging_.admits_shift(lit.pair(), bounds, {from.shifted, to.shifted, shifted_});
@@ -69,7 +71,7 @@ bool MaskPlacer<Mask>::make(const Swap& swap, Lack& lack, std::int64_t unheard) 
     if (!may_take_dark(blocker, unheard)) return false;
     ++shifted_;
     for (Ports* ports : {&from, &to}) {
-      Ports::raise(ports->uncarried, link_);
+      Ports::raise(ports->uncarried, link_of(blocker.pair()));
       ++ports->shifted;
     }
   }
@@ -78,7 +80,7 @@ bool MaskPlacer<Mask>::make(const Swap& swap, Lack& lack, std::int64_t unheard) 
   far.peer[blocker.spine] = kNoTor;
   far.release(Ports::bit(blocker.spine));
   meet(lack, blocker.spine, next_worth(lack), true);
-  connect({other, blocker.src, blocker.dst}, kFullLink, false);
+  connect({other, blocker.src, blocker.dst}, scale_.full_circuit(blocker.pair()), false);
   return true;
 }
 

@@ -27,19 +27,19 @@ void split_last(std::vector<ScoredNeed>& needs, std::int64_t k) {
 
 }  // namespace
 
-void PairTimeline::advance(std::int64_t until_us, const ScoredLink& link, std::vector<ScoredNeed>& ended) {
+void PairTimeline::advance(std::int64_t until_us, const ScoredTimes& times, std::vector<ScoredNeed>& ended) {
   if (until_us == now_us) return;
-  const std::int64_t now_due = due(link);
+  const std::int64_t now_due = due();
   end_needs_above(now_due, ended);
   open_needs_up_to(now_due);
-  for (ScoredNeed& need : needs) accrue(need, until_us, link);
+  for (ScoredNeed& need : needs) accrue(need, until_us, times);
 
   const Microbits span = until_us - now_us;
   const Microbits counted =
-      std::max<Microbits>(std::min(until_us, link.to_us) - std::max(now_us, link.from_us), 0);
+      std::max<Microbits>(std::min(until_us, times.to_us) - std::max(now_us, times.from_us), 0);
   offered += rate * counted;
-  direct += std::min<Microbits>(rate, Microbits{lit} * link.rate) * counted;
-  if (lit > 0) carried_each += std::min<Microbits>(rate / lit, link.rate) * span;
+  direct += std::min<Microbits>(rate, Microbits{lit} * circuit_rate) * counted;
+  if (lit > 0) carried_each += std::min<Microbits>(rate / lit, circuit_rate) * span;
   now_us = until_us;
 }
 
@@ -59,7 +59,7 @@ void PairTimeline::open_needs_up_to(std::int64_t due) {
   split_last(needs, due);  // Only the highest level can want less than a whole link.
 }
 
-void PairTimeline::accrue(ScoredNeed& need, std::int64_t until_us, const ScoredLink& link) const {
+void PairTimeline::accrue(ScoredNeed& need, std::int64_t until_us, const ScoredTimes& times) const {
   const bool served = lit >= need.k;
   const bool waiting = need.met_us == Distribution::kInfinite;
   if (need.served && !served) ++need.breaks;
@@ -71,10 +71,10 @@ void PairTimeline::accrue(ScoredNeed& need, std::int64_t until_us, const ScoredL
     need.met_us = need.served_since_us;
   need.served = served;
 
-  const Microbits worth = std::min<Microbits>(link.rate, rate - Microbits{need.k - 1} * link.rate);
+  const Microbits worth = std::min<Microbits>(circuit_rate, rate - Microbits{need.k - 1} * circuit_rate);
   need.wanted += worth * (until_us - now_us);
   if (!served) need.missed += worth * (until_us - now_us);
-  const std::int64_t soonest_us = std::min(until_us, need.onset_us + link.dark_us);
+  const std::int64_t soonest_us = std::min(until_us, need.onset_us + times.dark_us);
   if (soonest_us > now_us) need.while_dark += worth * (soonest_us - now_us);
 }
 

@@ -14,8 +14,7 @@ namespace heliostat {
 // Rates here are in bits a second, and times in microseconds. Their product is millionths of a bit.
 using Microbits = __int128;
 
-struct ScoredLink {
-  std::int64_t rate = 0;
+struct ScoredTimes {
   std::int64_t dark_us = 0;
   // Traffic counts as offered and direct only between these.
   std::int64_t from_us = 0;
@@ -43,6 +42,7 @@ struct PairTimeline {
   std::int64_t lit = 0;
   std::int64_t rows_open = 0;  // Of the trace and of circuits.
   std::int64_t now_us = 0;
+  std::int64_t circuit_rate = 0;
   bool shares_a_spine = true;                          // Otherwise it is due no circuit, whatever its rate.
   std::int64_t last_needed_us = CircuitRow::kUnknown;  // Of the circuit lit last.
   Microbits offered = 0;
@@ -51,18 +51,16 @@ struct PairTimeline {
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
   // How many circuits the present rate deserves.
-  [[nodiscard]] std::int64_t due(const ScoredLink& link) const {
-    return shares_a_spine ? circuits_due(rate, link.rate) : 0;
-  }
+  [[nodiscard]] std::int64_t due() const { return shares_a_spine ? circuits_due(rate, circuit_rate) : 0; }
   // Lets time pass at the present rate and number of circuits. Appends the needs that turn out to have
   // ended at `now_us`, if they lasted long enough to count.
-  void advance(std::int64_t until_us, const ScoredLink& link, std::vector<ScoredNeed>& ended);
+  void advance(std::int64_t until_us, const ScoredTimes& times, std::vector<ScoredNeed>& ended);
   // Ends the needs for more than `due` circuits, likewise.
   void end_needs_above(std::int64_t due, std::vector<ScoredNeed>& ended);
 
  private:
   void open_needs_up_to(std::int64_t due);
-  void accrue(ScoredNeed& need, std::int64_t until_us, const ScoredLink& link) const;
+  void accrue(ScoredNeed& need, std::int64_t until_us, const ScoredTimes& times) const;
 };
 
 }  // namespace heliostat

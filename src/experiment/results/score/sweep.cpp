@@ -19,8 +19,8 @@ Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, c
     : fabric_(fabric),
       first_(first),
       end_(end),
-      link_{fine_rate(fabric.link), whole_us(fabric.demand_aware.shortest_dark()),
-            whole_us(options.window_from), whole_us(options.window_to)},
+      times_{whole_us(fabric.demand_aware.shortest_dark()), whole_us(options.window_from),
+             whole_us(options.window_to)},
       options_(options),
       traffic_(trace.rows(first, end)),
       next_traffic_(traffic_->next()),
@@ -42,7 +42,7 @@ void Sweep::add(std::span<const CircuitRow> rows) {
                    .pair = pair,
                    .is_circuit = true,
                    .is_inherited = row.up_us < 0,
-                   .was_stale = !row.unneeded && timeline.due(link_) == 0 && was_due_[index_of(pair)] &&
+                   .was_stale = !row.unneeded && timeline.due() == 0 && was_due_[index_of(pair)] &&
                                 !lately_due(pair, row.up_us)});
   }
 }
@@ -76,8 +76,11 @@ PairTimeline& Sweep::open(Pair pair, std::int64_t at_us) {
   end_before(at_us);
   const auto [entry, is_new] = pairs_.try_emplace(pair, PairTimeline{.now_us = at_us});
   PairTimeline& timeline = entry->second;
-  if (is_new) timeline.shares_a_spine = !kept_apart(fabric_, pair.first, pair.second);
-  timeline.advance(at_us, link_, ended_);
+  if (is_new) {
+    timeline.circuit_rate = fine_rate(fabric_.circuit_rate(pair.first, pair.second));
+    timeline.shares_a_spine = !kept_apart(fabric_, pair.first, pair.second);
+  }
+  timeline.advance(at_us, times_, ended_);
   count_ended(pair);
   ++timeline.rows_open;
   return timeline;
@@ -95,14 +98,14 @@ void Sweep::end(const Ending& ending) {
   const std::int64_t at_us = ending.at.count() + kEarliestUs;
   const auto entry = pairs_.find(ending.pair);
   PairTimeline& timeline = entry->second;
-  timeline.advance(at_us, link_, ended_);
-  const bool was_due = timeline.due(link_) > 0;
+  timeline.advance(at_us, times_, ended_);
+  const bool was_due = timeline.due() > 0;
   if (!ending.is_circuit) timeline.rate -= ending.amount;
-  if (was_due && timeline.due(link_) == 0) note_due(ending.pair, at_us);
+  if (was_due && timeline.due() == 0) note_due(ending.pair, at_us);
   if (ending.is_circuit) {
     --timeline.lit;
     const Microbits carried = timeline.carried_each - ending.amount;
-    if (!ending.is_inherited && carried < Microbits{link_.rate} * link_.dark_us / 2) {
+    if (!ending.is_inherited && carried < Microbits{timeline.circuit_rate} * times_.dark_us / 2) {
       ++tally_.circuits_in_vain;
       if (ending.was_stale) ++tally_.circuits_stale;
     }

@@ -52,7 +52,7 @@ class Sweep {
   const Fabric& fabric_;
   TorId first_;
   TorId end_;
-  ScoredLink link_;
+  ScoredTimes times_;
   ScoreOptions options_;
   std::unique_ptr<TraceCursor> traffic_;
   std::optional<TraceRow> next_traffic_;
