@@ -62,6 +62,8 @@ At twice that load it is 80%, and the default fabric costs 25 core-milliseconds 
 `RotorLoads` has since come to list each sender's slots once, and not in every round. That took two minutes of records at twice the load from 3.8 to 2.6 core-seconds, with the same summary. A larger gain needs `Room` to build it less often.
 
 Static spines with no rotors are still solved whole at each change. So was a packet network of up to 128 ToRs, until it too got `NoRotors`: ten minutes of records at 128 ToRs took 0.41 core-seconds in place of 6.3.
+That has a price, as spread traffic is no longer parted by receiver. Where three of 24 ToRs send to all at 1.4 or 2 times their link, circuits relay 6% less, and 1.4 to 1.7% less is delivered.
+The packet engine delivers 11 to 41% more than either model there, so this errs a little further the same way. The test that shows bug 3312 had to go from 288 to 280 Gb/s to go on showing it.
 
 ## On a quiet machine
 

@@ -163,19 +163,19 @@ def test_no_trial_passes_because_a_pause_empties_the_queues(rehearse, tmp_path):
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.parametrize("short_ms, others_send", [
-    pytest.param(450, True, id="other racks fill the pause"),
-    pytest.param(300, False, id="the next burst has only just begun"),
-    pytest.param(150, False, id="they grew for less than a window", marks=pytest.mark.xfail(
+@pytest.mark.parametrize("short_ms, gbps, others_send", [
+    pytest.param(450, 288, True, id="other racks fill the pause"),
+    pytest.param(300, 288, False, id="the next burst has only just begun"),
+    pytest.param(150, 280, False, id="they grew for less than a window", marks=pytest.mark.xfail(
         strict=True, raises=DropsForGood, reason="bug 3312: so brief a growth is disregarded")),
 ])
-def test_no_trial_forgets_that_the_queues_grew(rehearse, tmp_path, short_ms, others_send):  # noqa: F811
+def test_no_trial_forgets_that_the_queues_grew(rehearse, tmp_path, short_ms, gbps, others_send):  # noqa: F811
     busy, rows, at_ms = (2, 18, 11), [], 0
     others = [src for src in range(4, 24) if src not in busy and others_send]
     for burst_ms in (short_ms, short_ms, short_ms, 1500) * 5:  # Only the long bursts fill the buffers.
-        rows += [stream(src, "*", at_ms, at_ms + burst_ms, 288) for src in busy]
+        rows += [stream(src, "*", at_ms, at_ms + burst_ms, gbps) for src in busy]
         at_ms += burst_ms + 300
-        rows += [stream(src, "*", at_ms - 300, at_ms, 3 * 288 // len(others) + 1) for src in others]
+        rows += [stream(src, "*", at_ms - 300, at_ms, 3 * gbps // len(others) + 1) for src in others]
     round_ms = at_ms // 5
     rehearse(*rows, fabric=fabric_of(24, 0, 0, 8, "packet.gbps = 200\nservers_gbps = 20000\n"),
              faults=drains(2 * round_ms - 50, [7]))
