@@ -218,6 +218,7 @@ def test_requests_keep_to_the_ports_that_exist(heliostat, start, tmp_path):
     for request in [("schedule", "pin", 4, 0, 8), ("schedule", "apply", "s.jsonl"),
                     ("drain", "--spine", 5, "--tor", 9)]:
         assert "has no port on spine" in heliostat(*request, status=2).stderr
+        assert rig.json(*request, status=2)["reason"] == "no_port"  # Bug 4601.
     heliostat("schedule", "pin", 6, 0, 8)
     heliostat("drain", "--tor", 12)
 

@@ -60,7 +60,8 @@ Checked<> add_stage(const Site& site, std::span<const Change> changes, FibreCoun
   for (const auto& [spine, src, dst] : changes) {
     if (dst == kNoTor) continue;
     const Circuit circuit{spine, src, dst};
-    HELIO_TRY(check_ends(site.fabric, circuit));
+    if (const Result<> cabled = check_ends(site.fabric, circuit); !cabled)
+      return because(Reason::kNoPort, std::unexpected(cabled.error()));
     if (site.fabric.demand_aware.duplex && !count.wiring().has(circuit) &&
         is_named_with_another(changes, circuit))
       return bad_input("{}",

@@ -135,7 +135,9 @@ Checked<> check_drain(const Site& site, PathCounts& counts, const CommittedState
   if (part.device && site.cabling.spine_of(*part.device) != part.spine)
     return bad_input("the leader's fabric has no such device as {}", *part.device);
   for (const auto& [spine, tor, device] : added.parts) {
-    if (spine && tor) HELIO_TRY(check_has_port(site.fabric, *spine, *tor));
+    if (const Result<> cabled = spine && tor ? check_has_port(site.fabric, *spine, *tor) : Result<>();
+        !cabled)
+      return because(Reason::kNoPort, std::unexpected(cabled.error()));
   }
   if (part.spine && part.spine->value < site.layout.first_switch)
     return bad_input("this cluster does not route over spine {}: drain it in the ToRs' own routing",
