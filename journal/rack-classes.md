@@ -41,6 +41,9 @@ A circuit runs at the speed of its slower end. Emulation, reservations, forecast
 | Wider prices | Sixteen ports would no longer fit one vector register |
 | **8,192 stands for the fastest circuit, and each pair's claim has the size of its own** | Chosen. The slowest then have fewer steps, so speeds may differ by at most eight times |
 
+Looking up each pair's speed cost a fabric with one speed 3% more instructions for a need of `drift`, and 9% more for a burst of `shift`. That broke three of the limits in `test_planner_cost.py`.
+The planner is already compiled twice, the second time for over 64 spines. So only that build looks speeds up, and fabrics with faster classes use it. It is the slower one, and was not timed live with them.
+
 The planner also reckons the traffic of all dark circuits as their number times a link. I first took the fastest speed for that everywhere. One fast rack among 64 then made it light fillers all over the fabric.
 Where that sum only decides on fillers, it now takes the racks' mean speed. Where it guards against drops, it keeps the fastest. This is a second of `drift` at 64 ToRs, seed 77, by the fast engine, before bursts had a placer of their own:
 
@@ -52,7 +55,7 @@ Where that sum only decides on fillers, it now takes the racks' mean speed. Wher
 | Half of the racks with four times the traffic among them, and no class | Never met | 1.15 | 0.803 |
 | The same, with those at 400 Gb/s | 11.70 | 1.06 | 0.935 |
 
-I did not trace the 0.3 ms that the one fast rack still cost. With the new placer, at 256 ToRs, it costs nothing on `drift` or `shift`. Several of the planner's margins are shares of the fastest circuit, and so are wider for slow pairs.
+I did not trace the 0.3 ms that the one fast rack still cost. Several of the planner's margins are shares of the fastest circuit, and so are wider for slow pairs.
 
 ## Older files
 

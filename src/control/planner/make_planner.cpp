@@ -12,8 +12,9 @@ PreparedPlanner prepare(const Fabric& fabric);
 }
 
 PreparedPlanner prepare_planner(const Fabric& fabric) {
-  return fabric.demand_aware.spines <= planning::kSpinesInSet ? planning::prepare(fabric)
-                                                              : wide_planning::prepare(fabric);
+  return fabric.demand_aware.spines <= planning::kSpinesInSet && fabric.fastest_circuit() == fabric.link
+             ? planning::prepare(fabric)
+             : wide_planning::prepare(fabric);
 }
 
 std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now) {

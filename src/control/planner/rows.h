@@ -50,10 +50,8 @@ struct Claim {
     while (worth(circuits + 1) >= bar) ++circuits;
     return circuits;
   }
-  // Most circuits are of the fastest kind, for which this is a shift.
-  [[nodiscard]] int filled_by(Worth amount) const {
-    return full == kFullLink ? amount / kFullLink : amount / full;
-  }
+  // With one speed, this is a shift.
+  [[nodiscard]] int filled_by(Worth amount) const { return amount / (kAllowsMixedSpeeds ? full : kFullLink); }
 };
 
 // Converts between rates and worths without dividing. kFullLink stands for the fabric's fastest circuit.
@@ -75,11 +73,11 @@ class WorthScale {
   // What one circuit of the pair carries. The worth is rounded up, so that traffic which fills a whole number
   // of circuits wants no more.
   [[nodiscard]] Rate circuit_rate(TorPair pair) const {
-    return mixed_ == nullptr ? link_ : mixed_->circuit_rate(pair.src, pair.dst);
+    return !is_mixed() ? link_ : mixed_->circuit_rate(pair.src, pair.dst);
   }
   [[nodiscard]] Worth full_circuit(TorPair pair) const {
-    return mixed_ == nullptr ? kFullLink
-                             : static_cast<Worth>((circuit_rate(pair) * kFullLink + link_ - Rate(1)) / link_);
+    return !is_mixed() ? kFullLink
+                       : static_cast<Worth>((circuit_rate(pair) * kFullLink + link_ - Rate(1)) / link_);
   }
   [[nodiscard]] Rate fastest_circuit() const { return link_; }
   [[nodiscard]] Rate mean_circuit() const { return mean_; }  // Over all ToRs.
@@ -90,6 +88,8 @@ class WorthScale {
 
  private:
   static constexpr int kBits = 32;
+
+  [[nodiscard]] bool is_mixed() const { return kAllowsMixedSpeeds && mixed_ != nullptr; }
 
   Rate link_;
   Rate mean_;

@@ -17,6 +17,8 @@ using Spine = std::uint32_t;  // Counted from 0.
 
 #ifdef HELIO_WIDE_PLANNER
 
+// Looking up each pair's circuit speed costs up to 9% more instructions, so only this build does.
+inline constexpr bool kAllowsMixedSpeeds = true;
 inline constexpr std::size_t kSpinesInSet = kMaxDemandAwareSpines;
 using SpineSet = std::bitset<kSpinesInSet>;
 using SpineCount = std::uint16_t;
@@ -32,6 +34,7 @@ inline std::uint64_t sixteen_of(const SpineSet& set, Spine from) {
 
 #else
 
+inline constexpr bool kAllowsMixedSpeeds = false;
 inline constexpr std::size_t kSpinesInSet = 64;
 using SpineSet = std::uint64_t;
 using SpineCount = std::uint8_t;
