@@ -218,7 +218,7 @@ struct Record {
   RowAges row_ages;
   GuessTotals guesses;
   std::optional<HostRecord> host;
-  std::vector<SpineId> unconnected;  // The switches that a gateway lacks, or a host reaches by a detour.
+  std::vector<SpineId> unconnected;  // The switches that a gateway lacks, or a host is short of routes to.
   std::uint64_t first_event = 0;     // Above `next_event` if the node has forgotten or passed over some.
   std::vector<Event> events;
   bool more_events = false;      // The record is full; ask again.
