@@ -12,3 +12,5 @@ The driver's own test had set it only once.
 **Cost.** None.
 
 **Test.** `KilledInAMove.ThatHoldsUnderTheAgentsViewOfTheDeviceToo`, seen to fail first.
+
+With real processes, `test_a_circuit_that_an_unanswered_set_has_lit_stays_lit_when_the_wait_ends` saw the second move before the fix. No run has shown a ToR sending into it.

@@ -1,10 +1,12 @@
 """A gNMI device that is slow, one that is replaced, and an agent that is killed in the middle of a Set."""
 
+import signal
 import subprocess
 from contextlib import closing, contextmanager
 
 import pytest
-from gnmi_support import AGENT, CIRCUITS, SPINE, Device, Relay, attach, attach_with_long_timeout, light, restart_agent
+from gnmi_support import (AGENT, CIRCUITS, SPINE, Device, Relay, attach, attach_with_long_timeout, light, path,
+                          restart_agent)
 from live_support import wait_until
 from operator_support import connect, schedule
 
@@ -89,3 +91,29 @@ def test_after_every_process_is_killed_only_the_ports_of_an_unanswered_set_wait(
         restart_agent(rig)
         wait_until(lambda: "ports of the device" in capfd.readouterr().err)
         assert rig.metric(AGENT, "switch_failed_ports") >= 2
+
+
+def test_a_circuit_that_an_unanswered_set_has_lit_stays_lit_when_the_wait_ends(rig, device, capfd):
+    """Bug 4621."""
+
+    def pass_on_unanswered(frames, server):
+        rig.signal(AGENT, signal.SIGSTOP)
+        server.sendall(frames)
+
+    def is_tuned(port):
+        leaf = path("OCS_PORT_TABLE", port, "oper_status")
+        return "connected" in device.call("Get", f'prefix {{ target: "STATE_DB" }} path {{ {leaf} }}')[1]
+
+    device.start()
+    with closing(Relay(device)) as relay:
+        attach(rig, relay, '[device.model]\nblock_path = ""\n')  # So that a move is one Set.
+        light(rig)
+        relay.set_takes_s, relay.hold_data = 1, pass_on_unanswered
+        apply(rig, [4, 5], "--timeout", 1, status=1)
+        wait_until(lambda: is_tuned("5A") and is_tuned("6B"))
+        rig.kill(AGENT)
+        relay.set_takes_s, relay.sent = 0, {}
+        rig.start(AGENT)
+        wait_until(lambda: "leaves 2 ports" in capfd.readouterr().err)
+        wait_until(lambda: rig.circuits("lit") == CIRCUITS | {(SPINE, 4, 5)})
+        assert not any(b"5A-6B" in sent for sent in list(relay.sent.values())), "it was made again"
