@@ -43,3 +43,9 @@ ccache missed because a unit names its sources by whole paths, which also reach 
 In a second checkout, five of five ordinary compilations hit, precompiled headers among them, and so did a sanitized unit.
 
 clang-tidy's passes are remembered by the content of every file that a unit reads, as `g++ -M` lists them. Preprocessed text would not do as the key, since it lacks `NOLINT` comments and the uses of macros.
+
+## What was and was not timed
+
+The debug check took 226 s and 910 processor seconds on eight compilers at a load of 40, against 1,001 s and 1,300 before. A remembered unit of lint takes 0.6 s.
+The whole of `.ci/run` was not timed with these changes. Their sum suggests about 20 minutes for all but the wide live jobs, and 5 for those.
+The wide ones are next: `test_history.py` alone takes 193 s, and only four run at a time. In a warm run, the 294 s of `test_fast_engine.py` hold up the first live job.

@@ -29,3 +29,15 @@ Most of those tests were far from the change that broke them. So the nearby test
 | Unity batches of ten, for work in progress | Everything builds in 3,900 processor seconds, against 13,100 file by file at a similar load |
 | Set moments at which the machine is cleared for timings | The one that was held idled it for six minutes, while long tests drained, and was still noisy. The others were given up for a second machine |
 | clang-tidy before each merge | It seldom finished. `performance-unnecessary-value-param` searches the whole unit for each parameter, so `control/controller` as one unit took over ten minutes. Lint now reads 20 files at a time |
+
+## The second time
+
+For the next eight changes, the offline tests ran on the merged code three times while the work went on, and most live files once. One pass of the offline tests took under six minutes of eight cores.
+
+| Failure | Cause | Found by |
+|---|---|---|
+| Seeds 360 and 1080 | The simulated operator named a spine's only device as no real client does | 1,460 seeds. The author's 150 could not reach them |
+| `test_stalls.py` found no need that met a stalled collector | Urgent demand now takes two collectors, so none waits | The live files |
+| The expected failure of 3312 passed | Small fabrics with only a packet network are now solved by running sums, so the trial saw drops | The offline files |
+
+All three were faults of the tests, and each was mended within 20 minutes of being found. The first guess for the last was luck in timing, but the same result at seven moments of the drain ruled that out.
