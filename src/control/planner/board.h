@@ -160,7 +160,7 @@ class Board {
   // Nobody waits for it to light any more.
   void end_order(CrossConnect circuit);
   // Has the advisers look at the pairs that wait there, if the side is watched.
-  void wake(Side side) {
+  [[gnu::always_inline]] void wake(Side side) {
     if (watched_[side] != 0) findings_.to_wake.add(side);
     if (ports_.duplex() && watched_[opposite(side)] != 0) findings_.to_wake.add(opposite(side));
   }

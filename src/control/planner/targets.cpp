@@ -1,7 +1,7 @@
 #include "control/planner/targets.h"
 
 #include <map>
-#include <numeric>
+#include <utility>
 
 namespace heliostat::planning {
 
@@ -105,10 +105,8 @@ void Targets::advance(Effort& effort, bool paused) {
 }
 
 void Targets::flushed(SpineSet spines) {
-  for_each_spine(spines, [&](Spine spine) { drafted_[spine] = 0; });
+  for_each_spine(spines, [&](Spine spine) { all_drafted_ -= std::exchange(drafted_[spine], 0); });
 }
-
-std::size_t Targets::drafted() const { return std::reduce(drafted_.begin(), drafted_.end()); }
 
 SpineSet Targets::drafted_spines() const {
   SpineSet spines = 0;
@@ -424,7 +422,10 @@ bool Targets::draft(Effort& effort, CrossConnect circuit, Pending& pending) {
 bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
   if (!board_.ports().has(circuit) && !draft(effort, circuit, pending)) return false;
   if (circuit.dst != kNoTor) board_.set_ordered(circuit);
-  if (holds(board_.draft().drafted(circuit.src), circuit.spine)) ++drafted_[circuit.spine];
+  if (holds(board_.draft().drafted(circuit.src), circuit.spine)) {
+    ++drafted_[circuit.spine];
+    ++all_drafted_;
+  }
   if (is_pin(circuit)) {
     board_.set_pinned(circuit, true);
   } else {

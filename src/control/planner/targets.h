@@ -29,8 +29,8 @@ class Targets {
   void flushed(SpineSet spines);
 
   // As in Carried.
-  [[nodiscard]] std::size_t left() const { return pending_.size() + drafted(); }
-  [[nodiscard]] std::size_t steps_left() const { return pending_.steps() + drafted(); }
+  [[nodiscard]] std::size_t left() const { return pending_.size() + all_drafted_; }
+  [[nodiscard]] std::size_t steps_left() const { return pending_.steps() + all_drafted_; }
   // Those on which the draft holds such a change.
   [[nodiscard]] SpineSet drafted_spines() const;
   [[nodiscard]] bool awaits(TorPair pair) const;
@@ -64,7 +64,6 @@ class Targets {
 
   void begin_schedule(std::span<const CrossConnect> earlier);
   void take_locks(const Claims& claims);
-  [[nodiscard]] std::size_t drafted() const;
   [[nodiscard]] bool has_resumed(Time now, TorPair pair) const;
   [[nodiscard]] bool is_pin(CrossConnect circuit) const { return pending_.is_pin(circuit); }
   [[nodiscard]] bool is_scheduled(CrossConnect circuit) const;
@@ -112,6 +111,7 @@ class Targets {
   Time pass_began_;
   std::size_t queued_before_pass_ = 0;
   std::array<std::size_t, kSpinesInSet> drafted_{};
+  std::size_t all_drafted_ = 0;
 };
 
 }  // namespace heliostat::planning
