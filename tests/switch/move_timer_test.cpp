@@ -57,6 +57,25 @@ TEST_F(MoveTimerTest, AMoveThatIsUndoneOrFailsIsNotTimed) {
   EXPECT_FALSE(timer_.pace(now_).usual);
 }
 
+TEST_F(MoveTimerTest, AMoveThatIsCutShortCountsOnlyOnceItIsOverdue) {
+  const auto cut_short_often = [&](Duration after, TorId next, bool blocked) {
+    timer_.forget();
+    for (std::size_t count = 0; count < MoveTimer::kMovesKept; ++count) {
+      timer_.turning(kSrc);
+      send(TorId(1), blocked);
+      now_ += after;
+      send(next, false);
+    }
+    return timer_.slow(now_);
+  };
+  for (const TorId next : {TorId(2), kNoTor}) {
+    EXPECT_FALSE(cut_short_often(5ms, next, false));
+    EXPECT_FALSE(cut_short_often(100ms, next, true));
+    EXPECT_FALSE(timer_.pace(now_).usual);
+    EXPECT_TRUE(cut_short_often(100ms, next, false));
+  }
+}
+
 TEST_F(MoveTimerTest, TheVerdictLapsesButOneMoreSlowMoveRenewsItUnlessContactWasLost) {
   move_often(150ms);
   now_ += MoveTimer::kVerdictLasts;

@@ -133,9 +133,8 @@ void DeviceView::poll(Time now) {
   for_each_ahead<kPortsAhead>(
       news_.ports, [&](PortReport report) { prefetch(report.src); },
       [&](PortReport report) {
-        if (ports_[report.src].unsent) return;
         timer_.take_report(std::min(now, poll_due_), report);  // If we are late, the device is not to blame.
-        take_report(now, report);
+        if (!ports_[report.src].unsent) take_report(now, report);
       });
   news_.ports.clear();
   find_cleared();
@@ -209,7 +208,7 @@ void DeviceView::list_troubles(Time now, Record& record) const {
     return fmt::format("has not answered for {:.1f} s", in_ms(now - silent_since()) / 1000);
   };
   const auto slowness = [&] {
-    return fmt::format("takes {:.0f} ms a move, where the fabric file says {:g}",
+    return fmt::format("takes {:.0f} ms or more a move, where the fabric file says {:g}",
                        in_ms(*timer_.pace(now).usual), in_ms(spines_.reconfiguration + spines_.move_jitter));
   };
   if (quiet(now)) record.has_slow_device = true;

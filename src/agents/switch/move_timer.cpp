@@ -14,6 +14,9 @@ void MoveTimer::sent(Time now, std::span<const PortSetting> batch) {
   if (timed_ == kNoTor) return;
   const auto last = std::ranges::find(batch.rbegin(), batch.rend(), timed_, &PortSetting::src);
   if (last == batch.rend()) return;
+  // A device that is slower than the demand finishes hardly any move, so one that is overdue counts as it is.
+  const bool cut_short = began_ != kNever && !setting_.blocked && last->dst != setting_.dst;
+  if (cut_short && now - began_ > limit_) return finish(now, true);
   if (last->dst == kNoTor) return stop_timing();
   // A mirror that turned ahead of its commit may have been waiting for that, which is no fault of the device.
   const bool opens = setting_.blocked && *last == PortSetting{timed_, setting_.dst};
@@ -21,8 +24,8 @@ void MoveTimer::sent(Time now, std::span<const PortSetting> batch) {
   setting_ = *last;
 }
 
-void MoveTimer::finish(Time now, bool tuned) {
-  if (tuned) {
+void MoveTimer::finish(Time now, bool counts) {
+  if (counts) {
     taken_.push_back(std::max(now - began_, 0ns));
     slow_until_ = taken_.full() && std::ranges::min(taken_) > limit_ ? now + kVerdictLasts : kLongAgo;
   }

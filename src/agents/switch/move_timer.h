@@ -41,7 +41,7 @@ class MoveTimer {
   [[nodiscard]] MovePace pace(Time now) const;
 
  private:
-  void finish(Time now, bool tuned);
+  void finish(Time now, bool counts);
   void stop_timing();
 
   Duration shortest_;
