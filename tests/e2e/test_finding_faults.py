@@ -65,6 +65,7 @@ def test_the_rack_that_drops_is_named_at_the_time_and_afterwards(heliostat, rig,
     with flooding(rig):
         assert rig.json("demand", "--drops", "--top", 1)["drops"]["racks"][0]["tor"] == 5
         assert re.search(r"dropped Gb/s.*\n +5 ", heliostat("demand").stdout)
+        assert "Sent by this ToR: 0.0 Gb/s" in heliostat("demand", "--tor", 9).stdout
         assert "ToR 5 dropped" in heliostat("explain", 5, 9).stdout
         assert rig.curl("/v1/explain?src=5&dst=9").body["drops"]["racks"][0]["tor"] == 5
         assert rig.curl("/v1/demand?drops=true&tor=5").body["drops"]["tors"] == 1

@@ -152,8 +152,9 @@ std::string demand_text(const Json& view) {
   }
   if (!view.at("sent_gbps").is_null()) {
     text += fmt::format(
-        "Sent in all: {:.1f} Gb/s, of which {:.1f} is evenly spread, or in pairs too light to name.\n",
-        view.at("sent_gbps").get<double>(), view.at("spread_gbps").get<double>());
+        "Sent {}: {:.1f} Gb/s, of which {:.1f} is evenly spread, or in pairs too light to name.\n",
+        view.contains("circuits") ? "by this ToR" : "in all", view.at("sent_gbps").get<double>(),
+        view.at("spread_gbps").get<double>());
   }
   if (view.at("unheard_tors") > 0)
     text += fmt::format("ToRs whose demand is unknown: {}.\n", view.at("unheard_tors").dump());
