@@ -41,7 +41,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook_url: file:///usr/share/doc/heliostat/docs/cluster.md#replacing-a-machine
+          runbook_url: file:///usr/share/doc/heliostat/docs/operating.md#troubles
 
       - alert: HeliostatReplicaUntrusted
         expr: heliostat_controller_trusted{role!="spare"} == 0
