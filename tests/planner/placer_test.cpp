@@ -140,6 +140,21 @@ TEST_P(PlacerTest, KeepsToTheAllowanceOfDarkPorts) {
     EXPECT_TRUE(sides.emplace(circuit.src, false).second && sides.emplace(circuit.dst, true).second);
 }
 
+TEST_P(PlacerTest, EachBurstHasTheWholeAllowanceOfDarkPorts) {
+  Fabric strict = fabric();
+  strict.planner.dark_ports_percent = 1;
+  start(strict);
+  const int allowance = Matchings::kTors * GetParam() / 100;
+  for (int round = 0; round < 5; ++round) {
+    const Wiring before = rig_->wiring();
+    burst();
+    if (circuits_lacking(*rig_) > 0) {
+      EXPECT_GE(std::ssize(taken_dark(before, *rig_)), allowance * 4 / 5) << round;
+    }
+    rig_->run(300ms);
+  }
+}
+
 TEST_P(PlacerTest, UsesNoFailedPortAndASlowSpineLast) {
   start(fabric());
   for (int tor = 0; tor < Matchings::kTors; tor += 8)

@@ -40,6 +40,8 @@ class Staging {
 
   // Whether a move that has been wanted `since` may be made now. If so, the caller must make it.
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order = {});
+  // Gives back the allowance of dark ports that earlier moves no longer use. admit() does so itself.
+  void refill(Time now);
   // For the placer, which is ahead of the board: whether a loaded circuit may move to another spine. It has
   // taken so many others dark, at that one's two sides and in all. Each is noted once the board hears of it.
   struct Shifted {
@@ -142,7 +144,6 @@ class Staging {
   [[nodiscard]] bool is_brief(std::span<const CrossConnect> move, std::span<const Victim> victims) const;
   [[nodiscard]] bool serves(CrossConnect circuit, TorPair pair) const;
   [[nodiscard]] bool is_victim(TorPair pair) const;
-  void refill(Time now);
 
   const Board& board_;
   const PlannerSettings& settings_;

@@ -25,6 +25,7 @@ template <class Mask>
 void MaskPlacer<Mask>::begin(Effort& effort) {
   began_ = effort.now;
   prompt_ = static_cast<Mask>(~Ports::mask_of(board_.ports().slow()));
+  staging_.refill(effort.now);
   shifted_ = 0;
   needs_ = 0;
   for (const Side side : sides_.ids()) copy(side);
