@@ -81,6 +81,15 @@ The late needs were 0.6% of a burst, so they never set p99. [They waited for roo
 - A row that came twice counted its need twice at the receiver, which then looked short of ports.
 - An empty call of `set_demand` once made an entry in the inbox, so a caller that makes one each turn never saw the board catch up.
 
+## Tested by another model
+
+A temporary check in the board's replay looked at each of the placer's circuits. None was on a closed, uncabled or pinned port, and none took a circuit that its pair's row still needed.
+It ran through 225 random rehearsals, of which 136 reached the placer, and 420 seeds of the planner's rig, with faults, classes, guesses, pins and new leaders. About 900 more seeds had only the first of those checks.
+Two bugs cost time: [4641](bugs/4641-the-placer-counted-circuits-that-were-long-lit.md) and [4642](bugs/4642-light-pairs-held-a-burst-back.md).
+
+Where ports are tight, the placer rehearses slower than the front alone, whose units are too cheap. With 15 of 16 ports in use and 6 of them shifting, p99 was 16.2 ms against 15.0 at 1,024 ToRs, and 29.9 against 24.2 at 4,096.
+That is the fast engine and one seed, and the cause was not found. With `fill_from_percent = 0`, or while any drain stands, the placer does little or nothing.
+
 ## What stands in the way
 
 - **Live figures are unknown.** On a busy machine at 1,024 ToRs, `perf` showed the leader's loop spending about as much on a row as the planner did: decoding, peaks, and copies for the planner and the forecaster. That is now the longer half of the pipeline.

@@ -116,6 +116,22 @@ TEST_P(PlacerTest, MeetsNearlyAllOfABurstInOneStageThatNamesEachPortOnce) {
   EXPECT_EQ(rig_->changes(), changes);
 }
 
+TEST_P(PlacerTest, PairsThatAreTooLightForACircuitDoNotHoldABurstBack) {
+  start(fabric());
+  traffic_.redraw(3);
+  std::vector<DemandRow> rows = traffic_.rows();
+  for (DemandRow& row : rows) {
+    for (int step = 1; step <= 40; ++step) {
+      const TorId dst((row.src.value + step) % Matchings::kTors);
+      const auto place = std::ranges::lower_bound(row.pairs, dst, {}, &PairDemand::dst);
+      if (place == row.pairs.end() || place->dst != dst) row.pairs.insert(place, {dst, gbps(12)});
+    }
+  }
+  rig_->report(rows);
+  rig_->run(1us);
+  EXPECT_LE(circuits_lacking(*rig_), 3 * Matchings::kTors / 10);
+}
+
 TEST_P(PlacerTest, TakesNoTrafficDarkThatTheOtherSpinesHaveNoRoomFor) {
   start(fabric(), gbps(2600));
   const Wiring before = rig_->wiring();

@@ -78,10 +78,12 @@ class MaskPlacer final : public Placer {
   [[nodiscard]] Worth next_worth(const Lack& lack) const {
     return scale_.claim(lack.pair.src, {lack.rate, lack.pair.dst, lack.share}).worth(lack.circuits + 1);
   }
-  [[nodiscard]] bool is_contested(TorPair pair) const {
-    return (int{sides_[sender(pair.src)].is_contested(link_of(pair))} |
-            int{sides_[receiver(pair.dst)].is_contested(link_of(pair))}) != 0;
+  [[nodiscard]] bool looks_contested(TorPair pair) const {
+    return (int{sides_[sender(pair.src)].looks_contested(link_of(pair))} |
+            int{sides_[receiver(pair.dst)].looks_contested(link_of(pair))}) != 0;
   }
+  void add_wanted(TorPair pair, int circuits);
+  void count_wanted();
   [[nodiscard]] Spine best_spine(const Ports& from, const Ports& to) const;
   void make_room_in_stage();
   void connect(CrossConnect circuit, Worth worth, bool swaps);

@@ -22,7 +22,7 @@ void MaskPlacer<Mask>::fit(bool much_has_changed, Effort& effort) {
     if (much_has_changed) lack.swaps_tried = 0;
     if (lack.row != sides_[sender(lack.pair.src)].rows_read) {
       add_to_receiver(lack, -1);
-    } else if (is_contested(lack.pair) || fit(lack)) {
+    } else if (looks_contested(lack.pair) || fit(lack)) {
       lacks[kept++] = lack;
     }
   }

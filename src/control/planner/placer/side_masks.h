@@ -44,9 +44,13 @@ struct alignas(kCacheLineBytes) SideMasks {
     return spines;
   }
   [[nodiscard]] Mask fresh_in(std::uint8_t present_stage) const { return stage == present_stage ? fresh : 0; }
-  // Whether the pairs that lack circuits here want more than the spare ports could carry.
-  [[nodiscard]] bool is_contested(std::int64_t link) const {
+  // Whether the traffic that lacks circuits here is more than the spare ports could carry. That needs no
+  // count of the needs, but includes pairs that are too light for a circuit.
+  [[nodiscard]] bool looks_contested(std::int64_t link) const {
     return unserved > (link * size_of(spare)) + (link / 2);
+  }
+  [[nodiscard]] bool is_contested(std::int64_t link) const {
+    return looks_contested(link) && wanted > size_of(spare);
   }
 
   void seize(Spine spine, TorId tor, std::uint8_t present_stage) {
@@ -81,10 +85,11 @@ struct alignas(kCacheLineBytes) SideMasks {
   // Two upper bounds, in the units of Rate: on the traffic beyond all circuits, and beyond the lit ones.
   std::int32_t unserved = 0;
   std::int32_t uncarried = 0;
-  // These are of senders only.
+  // These three are of senders only.
   ShortRate remainder;
   std::uint16_t rows_read = 0;
   bool guessed = false;
+  std::uint8_t wanted = 0;  // By the needs at this side, up to 255 circuits. Kept only during the swaps.
 };
 
 static_assert(sizeof(SideMasks<std::uint16_t>) == kCacheLineBytes);

@@ -121,24 +121,51 @@ bool MaskPlacer<Mask>::meet_by_swap(Time now, Lack& lack, std::int64_t unheard) 
 }
 
 template <class Mask>
+void MaskPlacer<Mask>::add_wanted(TorPair pair, int circuits) {
+  for (Ports* ports : {&sides_[sender(pair.src)], &sides_[receiver(pair.dst)]})
+    ports->wanted = static_cast<std::uint8_t>(std::clamp(ports->wanted + circuits, 0, 255));
+}
+
+template <class Mask>
+void MaskPlacer<Mask>::count_wanted() {
+  const std::span<const Lack> needs = std::span(lacks_).first(needs_);
+  for (const Lack& lack : needs)
+    sides_[sender(lack.pair.src)].wanted = sides_[receiver(lack.pair.dst)].wanted = 0;
+  for (const Lack& lack : needs) {
+    const Claim claim = scale_.claim(lack.pair.src, {lack.rate, lack.pair.dst, lack.share});
+    add_wanted(lack.pair, claim.wanted(board_.threshold()) - lack.circuits);
+  }
+}
+
+// Also fits the needs whose sides only looked contested.
+template <class Mask>
 void MaskPlacer<Mask>::swap(std::int64_t unheard, Effort& effort) {
   constexpr std::size_t kSoon = 2;
   const auto meet_all = [&](Lack& lack) {
-    if (is_contested(lack.pair)) return false;
+    const std::int64_t link = link_of(lack.pair);
+    if (sides_[sender(lack.pair.src)].is_contested(link) ||
+        sides_[receiver(lack.pair.dst)].is_contested(link))
+      return false;
     while (fit(lack)) {
       effort.work += kWorkPerSwapAhead;
       if (!meet_by_swap(effort.now, lack, unheard)) return false;
     }
     return true;
   };
+  if (!awaits_swaps(effort.now)) return;
+  count_wanted();
   const std::size_t end = std::exchange(needs_, 0);
+  effort.work += static_cast<std::int64_t>(end) / kItemsPerWork;
   for (std::size_t at = 0; at < end; ++at) {
     if (at + kSoon < end && is_due(lacks_[at + kSoon], effort.now))
       prefetch_blockers(lacks_[at + kSoon].pair);
     Lack& lack = lacks_[at];
     if (is_due(lack, effort.now)) {
       ++lack.swaps_tried;
-      if (meet_all(lack)) continue;
+      const int had = lack.circuits;
+      const bool is_met = meet_all(lack);
+      add_wanted(lack.pair, had - lack.circuits);
+      if (is_met) continue;
     }
     lacks_[needs_++] = lack;
   }
