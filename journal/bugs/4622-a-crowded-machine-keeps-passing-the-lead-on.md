@@ -3,7 +3,7 @@
 **Not fixed.** Found by a model that recorded clusters under faults.
 
 **How it showed.** Five replicas had loopback addresses of their own, and shared three busy cores. The lead was handed over for stalls 17 times in 170 s, once within 1.5 s of the last.
-Ten of those fell outside the episodes that stalled processes. Four other recordings had 1, 8, 10 and 12. No check of a promise failed for it.
+At least seven of those fell outside the episodes that stalled processes. Four other recordings had 1, 8, 10 and 12. No check of a promise failed for it.
 
 **Cause, by reading.** Replicas with different addresses count as being on different machines, so the guard for a shared machine does not apply. And a new leader forgets the sum for which the last one left after one calm second.
 Where every replica stalls now and then, each spell therefore moves the lead. Virtual machines on crowded hosts may do the same.
