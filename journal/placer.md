@@ -90,6 +90,11 @@ Two bugs cost time: [4641](bugs/4641-the-placer-counted-circuits-that-were-long-
 Where ports are tight, the placer rehearses slower than the front alone, whose units are too cheap. With 15 of 16 ports in use and 6 of them shifting, p99 was 16.2 ms against 15.0 at 1,024 ToRs, and 29.9 against 24.2 at 4,096.
 That is the fast engine and one seed, and the cause was not found. With `fill_from_percent = 0`, or while any drain stands, the placer does little or nothing.
 
+A model that tested it ran 225 random rehearsals with and without the placer. 16 were worse in drops or time, and 6 better. Overloaded `squeeze` dropped 7 to 17% more bytes, and once 0.23% in place of 0.16%, with rapid bursts and faults. Each was one seed.
+
+The placer had used up the margin of `drift` in test_planner_cost.py, and the table of claims and classes then took it to 7,136 instructions a need, against a limit of 7,100.
+A running count of drafted changes saved 33, and inlining `Board::wake` 20, so the limit stays. Judging a slice before copying it into the inbox saved nothing, as `drift`'s rows come in smaller batches. That copy still costs 3%.
+
 ## What stands in the way
 
 - **Live figures are unknown.** On a busy machine at 1,024 ToRs, `perf` showed the leader's loop spending about as much on a row as the planner did: decoding, peaks, and copies for the planner and the forecaster. That is now the longer half of the pipeline.
