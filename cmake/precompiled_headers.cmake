@@ -43,6 +43,8 @@ function(heliostat_precompiled_header headers out)
     set(empty ${PROJECT_BINARY_DIR}/precompiled.cpp)
     file(CONFIGURE OUTPUT ${empty} CONTENT "")
     add_library(${target} OBJECT EXCLUDE_FROM_ALL ${empty})
+    # Not from ccache, which ignores a changed comment. `#pragma once` would then miss that header.
+    set_property(TARGET ${target} PROPERTY CXX_COMPILER_LAUNCHER "")
     target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
     # Macros that the headers read must be as the sources have them, or g++ falls back on the text.
     target_link_libraries(${target} PRIVATE Boost::headers fmt::fmt)
