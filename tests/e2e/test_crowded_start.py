@@ -20,5 +20,5 @@ def test_a_cluster_becomes_ready_on_a_network_that_is_short_of_packets(binary):
         pytest.skip("needs the privilege to make a network namespace, and a token bucket")
     done = subprocess.run([SCRIPT, binary, "20", "6000"], capture_output=True, text=True)
     if "not ready after" in done.stderr:
-        raise NotReadyError
+        raise NotReadyError(done.stderr)
     assert done.returncode == 0, done.stderr

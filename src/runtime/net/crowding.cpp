@@ -31,6 +31,7 @@ void Crowding::note_unanswered(Time now, const TcpState& state) {
 void Crowding::note_queue(Time now, Duration queue) {
   if (limits_.cycle == 0s || queue <= kHarmless) return;
   calm_at_ = std::max(calm_at_, now + std::min(queue - kHarmless, kFullQueue) * (kRecovery / kFullQueue));
+  network_->calm_at = std::max(network_->calm_at, calm_at_);
 }
 
 Duration Crowding::cycle(Time now) const {

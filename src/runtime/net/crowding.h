@@ -25,6 +25,7 @@ class Crowding {
   // empty, and learns from the others that its long trips are not due to distance.
   struct Network {
     Time queued_at = kLongAgo;
+    Time calm_at = kLongAgo;  // Until then, some connection takes turns.
   };
 
   // `network` outlives this.

@@ -10,11 +10,14 @@
 namespace heliostat {
 namespace {
 
-// Under the kernel's own 1 s wait for an answer, so that a healed partition is found sooner. But if many
-// peers stay out of reach the network may be full, and then no such dial would ever be answered in time.
-Duration connect_patience(Duration down_for, std::int64_t dials) {
+// Under the kernel's own 1 s wait for an answer, so that a healed partition is found sooner. But on a full
+// network no such dial would be answered in time, and the dials alone would keep it full. It is crowded if
+// other connections say so, and may be if many peers stay out of reach.
+Duration connect_patience(Duration down_for, std::int64_t dials, bool is_crowded) {
   constexpr Duration kLeast = 500ms;
-  return std::clamp(down_for, kLeast, kLeast * std::clamp<std::int64_t>(dials / 4, 1, 8));
+  constexpr Duration kMost = 4s;
+  if (is_crowded) return kMost;
+  return std::clamp(down_for, kLeast, std::clamp(kLeast * (dials / 4), kLeast, kMost));
 }
 
 // Short while a peer may be restarting, and longer once it has stayed away.
@@ -277,7 +280,8 @@ void Mesh::dial(Peer& peer, bool may_move_to_local) {
     list(peer);
   };
   const Duration down_for = peer.down_since == kNever ? 0s : clock_now() - peer.down_since;
-  loop_.connect(cluster_.present_address(peer.id), connect_patience(down_for, dials_), on_done);
+  const Duration patience = connect_patience(down_for, dials_, clock_now() < network_.calm_at);
+  loop_.connect(cluster_.present_address(peer.id), patience, on_done);
 }
 
 void Mesh::open(Peer& peer, Result<Descriptor> socket) {
