@@ -81,3 +81,46 @@ Drops are rounded to whole MB. In the third pair the hypervisor withheld about t
 | The leader: within 8 ms of calm | Met in all |
 | All: 30 ms, and every need met | Met in two |
 | All: nothing dropped | **Missed** in two. Both programs drop on the same seeds, and only when replicas stall. The cause was not looked for |
+
+## After the planner's further changes
+
+`ff3d0ca7` alone, on a third machine, with the first method and its seeds. Every need was met. The hypervisor withheld 41, 32 and 248 s in turns of seven minutes, which held the failed attempts below too.
+
+| Trace | p50, ms | p99, ms | Cores | Bare p50 | Bare p99 | Bare cores |
+|---|---|---|---|---|---|---|
+| `drift` | 11.37, 11.29, 11.29 | 12.75, 12.19, 12.38 | 18.2, 17.1, 17.6 | 11.31, 11.18, 11.23 | 12.23, 11.98, 12.00 | 9.7, 9.8, 9.7 |
+| `squeeze` | 11.78, 11.86, 11.68 | 17.48, 17.26, 16.64 | 21.0, 21.2, 20.9 | 11.49, 11.59, 11.50 | 14.19, 14.20, 14.16 | 11.7, 11.9, 11.7 |
+| `shift` | 14.46, 14.57, 14.64 | 18.49, 18.15, 17.67 | 9.4, 9.9, 9.0 | 14.34, 14.65, 14.03 | 16.00, 17.25, 15.35 | 2.6, 2.8, 2.5 |
+| `squeeze`, beside six busy programs | 11.98, 12.07, 12.03 | 19.24, 21.52, 18.32 | 20.1, 20.1, 19.9 | | | |
+
+Added delay was 6.24, 5.87 and 5.56 ms, or 1.51, 1.31 and 1.45 times the bare loop's. These runs did not alternate with `d85f06d4`, so the differences may be the machine's.
+
+### Control alone at 4,096 ToRs
+
+The same, with `--control-only` and seeds 816340 to 816342. Every need was met.
+
+| Trace | p50, ms | p99, ms | Cores | Bare p50 | Bare p99 | Bare cores |
+|---|---|---|---|---|---|---|
+| `drift` | 11.24, 11.26, 11.26 | 11.93, 11.99, 12.01 | 10.0, 10.2, 10.3 | 11.27, 11.22, 11.37 | 12.22, 12.07, 13.28 | 9.4, 9.8, 9.8 |
+| `squeeze` | 11.53, 11.57, 11.55 | 15.54, 15.86, 16.24 | 11.6, 11.7, 11.7 | 11.51, 11.48, 11.49 | 14.44, 14.18, 14.48 | 11.7, 11.9, 11.8 |
+| `shift` | 13.95, 14.00, 13.94 | 16.50, 16.44, 17.47 | 3.7, 3.9, 3.6 | 13.97, 14.36, 14.13 | 16.04, 16.55, 15.51 | 2.6, 2.7, 2.5 |
+
+### Control alone at 16,384 ToRs
+
+The first attempt gave no figures. In all three turns the outside scorer failed on the bare loop's circuits for `shift`, and my script then lost the other results. So there is no bare loop to compare with.
+The second, on a fourth machine, played 2 s of `trace generate`, with `buffer_mib = 512` and seeds 816591 to 816593. The figures are the run's own. The hypervisor withheld 2.2, 1.9 and 3.3 s, and no circuit was impossible.
+
+| Trace | p50, ms | p99, ms | p99.9 | Longest | Needs | Never met | Cores |
+|---|---|---|---|---|---|---|---|
+| `drift` | 12.17, 12.13, 13.85 | 15.95, 15.87, 27.97 | 28.22, 27.41, 30.10 | 36.05, 40.20, 46.63 | 613,071; 613,252; 613,693 | 0 | 20.4, 20.5, 20.3 |
+| `squeeze` | 72.29, 81.59, 72.81 | Never | Never | Never | 1,152,567; 1,152,799; 1,079,406 | 78,447; 132,154; 19,583 | 22.3, 21.7, 22.5 |
+| `shift` | 26.70, 26.13, 26.73 | 44.03, 37.55, 36.91 | 46.01, 39.87, 42.45 | 57.65, 41.90, 55.01 | 687,931; 491,366; 491,389 | 0 | 10.3, 9.3, 9.7 |
+
+`drift` misses the aim of 14 ms, and is about where [it was](control-only.md#at-full-size). Its median is 1.33 times that at 4,096 ToRs, though from another generator, and the aim is 1.25.
+**`squeeze` does not keep up:** 2 to 11% of its needs were never met. The cause was not looked for, and no earlier commit was timed on it.
+
+### The layout for 1,000 machines
+
+On the third machine, `cluster init` was given 1,000 loopback addresses on a network of their own. It laid out 865 hosts, 45 gateways, 21 collectors, 64 switches and 5 replicas, with emulation. Starting them took 8.4, 4.8 and 6.5 s.
+**It was not seen ready in any of three tries.** `cluster wait --timeout-s 45` had not returned when a limit of 130 s ended the try. That limit included `cluster init`, which I did not time, and I kept no logs.
+So this does not show whether `init` was slow, the machine was overwhelmed, or `wait` outlasted its timeout. Time each step next.
