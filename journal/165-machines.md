@@ -29,3 +29,9 @@ Round trips rise from about 15,000. Our own computing was only 19% of a host and
 
 **Hops cost about twice the wire.** A report's two hops took 5.5 ms at the median, a prepare's one took 2.5 to 2.9, and a confirmation's two took 4.7 to 7.3. Pacing holds each message for its connection's next packet.
 Confirmation was the largest part of the need at p99 on `drift`, at 18 ms.
+
+## The second question: which design?
+
+One machine cannot choose between these, since its hops cost almost nothing and its packets are cheap. On the same 165 machines, in turn on the same traces:
+is it faster to send releases and confirmations straight between host and switch than by two gateways? What does the second copy gain? How much of a hop is pacing, and do fewer reports help full collectors?
+After that: how does the finished design compare with 0.8.0 and the bare loop, how soon does it recover from faults, and does it hold at 16,384 ToRs?
