@@ -41,3 +41,18 @@ For the next eight changes, the offline tests ran on the merged code three times
 | The expected failure of 3312 passed | Small fabrics with only a packet network are now solved by running sums, so the trial saw drops | The offline files |
 
 All three were faults of the tests, and each was mended within 20 minutes of being found. The first guess for the last was luck in timing, but the same result at seven moments of the drain ruled that out.
+
+## The whole CI on the second eight
+
+Two routes, the placer, the table of claims, classes, upgrades and the rest met with far less damage. Compiling had become twice as cheap, and each author ran the far tests that had failed the first time.
+The first whole run took 28 minutes on a shared machine, with a nearly empty cache, and one job of 253 failed. Later runs found three more faults.
+
+| Failure | Cause |
+|---|---|
+| `drift` took 7,136 instructions a need, against 7,100 | Three changes that each passed alone. [The planner was made cheaper](placer.md), and the limit stayed |
+| A second clone did not compile | [4580](bugs/4580-a-cached-precompiled-header-broke-the-build.md) |
+| The crowded start, which had passed in the first run | [3317](bugs/3317-a-crowded-start-is-sometimes-late.md). It needs an idle machine to show |
+| A page linked to a file that is not installed | New figures were merged without the tests of the manual, which take 9 s without their examples |
+
+One thing was left untraced. A model that tested the table of claims ran a recorded load on duplex links twice, and both times saw a job listed on a part that was being drained, against none of three runs before the change.
+In the record that it read, the job had moved before the drain was `done`. The older program lists such a job briefly too, so that check may be too strict.

@@ -1,4 +1,6 @@
-# 3317. On a network that is short of packets, a start sometimes takes over 30 s (open)
+# 3317. On a network that is short of packets, a start sometimes takes over 30 s
+
+**One cause is fixed:** see [the last section](#dials-kept-the-queue-full). The others give the earlier attempts.
 
 **Found by** `test_crowded_start.py`, in CI. It had passed twice that day on busy cores.
 
@@ -24,10 +26,6 @@ Hosts still leave a gateway that is only slow, so the bug stays open.
 
 **Not tried.** It was found too late to test a change to elections.
 
-**Cost.** None, as it is open.
-
-**Test.** That test is unchanged, and so can fail now and then. It passes too often to be a strict expected failure.
-
 ## With fewer heartbeats
 
 [Shared heartbeats](../heartbeats.md) shortened the start, and did not close this. With a session for each node, at a load of about 130, it took 20 s before and 8 to 16 s after, in one run and four.
@@ -42,3 +40,25 @@ On a quiet machine, with shared heartbeats and before streams, 18 starts of 18 w
 
 Hosts [no longer move](../two-gateways.md#what-failed), and change gateway about three times each in a whole start. Six starts took 12 to 17 s, at a load of about 50; three of them had a longer wait before the kernel resends, which was not kept. That is no quicker than before, and too few runs to close this.
 The network is still full with every connection at its slowest, and a start that queues over 3,000 packets can stay there for many seconds.
+
+## Dials kept the queue full
+
+The test failed again in CI, at `a3268f3a`, alone on an idle machine. 24 starts, six at a time, then all took under 15 s, which made it look rare.
+But starts beside each other are staggered by their shared processors. Started 4.5 s apart on an idle machine, **5 of 20 jammed**. So a faster machine fails more often.
+
+**Cause.** The first second's handshakes queue about 3,000 packets, which makes a round trip about 1 s. A process with few dials open gave each only 0.5 s, so no dial could succeed, and each was made again at once.
+In a jam at 5,000 packets a second, about 3 s had 18,600 segments. 3,500 opened a connection, 3,600 repeated such a packet, and 4,400 were resets. The queue then never drained.
+
+**Fix.** While any connection of a process takes turns, the process gives a dial 4 s. It used to be patient only with eight dials or more, as a guess that the network was full.
+
+| Packets a second | Before | After |
+|---|---|---|
+| 6,000, the test's | 5 of 20 jammed, each from a queue of over 3,000 | 24 of 24 were ready, in 8.3 to 13.8 s. Eight began with over 3,000 queued |
+| 5,500 | 2 of 3 jammed | None of 6 jammed. **But none was ready in 30 s** |
+
+**Cost.** For up to 10 s after a connection has seen a queue, a healed partition is found by the kernel's retries, in 1 s and not 0.5.
+
+**Left.** With every connection at its slowest, the cluster still sends about 5,300 packets a second, so the test has under a tenth to spare. A process with no connection at all learns nothing of the crowd.
+On a machine at a load of 360, 19 of 30 starts failed before the fix, with stalling leaders, and that was not tried again.
+
+**Test.** `test_crowded_start.py`, with the same limit and load. Without the fix it fails only about one time in four, and there is no test that fails every time. It now prints which processes were late. No second reader has checked the fix.
