@@ -8,6 +8,8 @@ using testing::ElementsAre;
 
 constexpr NodeId gateway(std::uint32_t index) { return {Role::kGateway, index}; }
 
+bool is_beat(const Message& message) { return std::holds_alternative<LinkBeat>(message); }
+
 class GatewayTest : public NetworkTest {
  protected:
   explicit GatewayTest(Duration lease = 60s) : NetworkTest(2, lease) {}
@@ -54,23 +56,23 @@ TEST_F(GatewayTest, ASwitchHasAConnectionForEachGatewayNotEachHost) {
   EXPECT_EQ(spine_.counters().connections, 2);
 }
 
-TEST_F(GatewayTest, BeatsShareOneFrameAndReachOnlyTheSwitchesThatItNames) {
-  Endpoint& named = start({Role::kSwitch, 1});
-  Endpoint& left_out = start({Role::kSwitch, 2});
-  connect(host_, spine_);
-  ASSERT_TRUE(eventually([&] { return home_.transport->connected_peers().size() == 4; }));
-  host_.step();
-  const std::uint64_t before = host_.counters().frames_out;
-  host_.transport->send(kSwitch, LinkBeat{});
-  host_.transport->send({Role::kSwitch, 1}, LinkBeat{});
-  EXPECT_EQ(host_.counters().frames_out, before);
-  ASSERT_TRUE(eventually([&] { return !spine_.heard.empty() && !named.heard.empty(); }));
-  EXPECT_THAT(named.heard, ElementsAre(testing::Field(&Envelope::peer, kHost)));
+// A beat is lost while there is no route, and repeated when the route changes. So only virtual time can count
+// them: see TwoRoutes.BeatsShareOneFrameAndReachOnlyTheSwitchesThatItNames.
+TEST_F(GatewayTest, BeatsPassBothWaysAndNameTheirSender) {
+  const Endpoint& left_out = start({Role::kSwitch, 1});
+  ASSERT_TRUE(eventually([&] { return home_.transport->connected_peers().size() == 3; }));
+  ASSERT_TRUE(eventually([&] {
+    host_.transport->send(kSwitch, LinkBeat{});
+    spine_.transport->send(kHost, LinkBeat{});
+    return !spine_.heard.empty() && !host_.heard.empty();
+  }));
+  const auto beats_from = [](NodeId sender) {
+    return testing::Each(testing::AllOf(testing::Field(&Envelope::peer, sender),
+                                        testing::Field(&Envelope::message, testing::Truly(is_beat))));
+  };
+  EXPECT_THAT(spine_.heard, beats_from(kHost));
+  EXPECT_THAT(host_.heard, beats_from(kSwitch));
   EXPECT_THAT(left_out.heard, testing::IsEmpty());
-
-  named.transport->send(kHost, LinkBeat{});
-  ASSERT_TRUE(eventually([&] { return !host_.heard.empty(); }));
-  EXPECT_THAT(host_.heard, ElementsAre(testing::Field(&Envelope::peer, NodeId{Role::kSwitch, 1})));
 }
 
 TEST_F(GatewayTest, PassesOnTheDeathOfAHost) {

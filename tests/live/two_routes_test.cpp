@@ -102,6 +102,26 @@ TEST(TwoRoutes, RenewalsTakeOneRoute) {
   EXPECT_EQ(cluster.host().relayed_out - before, 10 * cluster.switches().size());
 }
 
+TEST(TwoRoutes, BeatsShareOneFrameAndReachOnlyTheSwitchesThatItNames) {
+  RoutedCluster cluster({.gateways = 2, .demand_aware_spines = 3});
+  const std::vector<NodeId>& switches = cluster.switches();
+  const NodeId host = cluster.host().id;
+  const auto beats_at = [&](NodeId end, NodeId from) { return cluster[end].received[from].beats; };
+  for (const NodeId named : {switches[0], switches[1]}) cluster.host().routing->relay(named, LinkBeat{});
+  EXPECT_EQ(cluster.host().bundles_out, 0);
+  cluster.run(1s);
+  EXPECT_EQ(cluster.host().bundles_out, 1);
+  EXPECT_EQ(beats_at(switches[0], host), 1);
+  EXPECT_EQ(beats_at(switches[1], host), 1);
+  EXPECT_EQ(beats_at(switches[2], host), 0);
+
+  cluster[switches[1]].routing->relay(host, LinkBeat{});
+  cluster.run(1s);
+  EXPECT_EQ(beats_at(host, switches[0]), 0);
+  EXPECT_EQ(beats_at(host, switches[1]), 1);
+  EXPECT_EQ(beats_at(host, switches[2]), 0);
+}
+
 TEST(TwoRoutes, GatewaysThatKeepStallingAreLeftForCalmOnes) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     RoutedCluster cluster({.gateways = 7, .hosts = 7, .seed = seed});

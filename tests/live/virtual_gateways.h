@@ -22,11 +22,13 @@ class VirtualGateways {
     std::uint32_t hosts = 1;
     Connections connections = Connections::kOnlyControl;
     std::uint64_t seed = 1;
+    std::uint32_t demand_aware_spines = 2;
   };
 
   // What one process has had from one far end.
   struct Received {
     std::uint64_t messages = 0;
+    std::uint64_t beats = 0;
     bool in_order = true;
     Time heard_at = kNever;
     Duration longest_silence{};
@@ -45,6 +47,7 @@ class VirtualGateways {
       if (!connected(hop)) return;
       ++frames_out;
       if (header.kind == FrameKind::kRelayed) ++relayed_out;
+      if (header.kind == FrameKind::kBeats) ++bundles_out;
       world_.post(id, hop, {Event::kFrame, {}, header, std::string(head).append(rest)});
     }
     [[nodiscard]] ClusterVersion version() const override { return kFirstClusterVersion; }
@@ -62,14 +65,12 @@ class VirtualGateways {
       Received& from = received[far_end];
       from.in_order &= header.sequence == from.messages++;
       if (is_urgent(message)) from.urgent_delays.push_back(now() - header.host_time);
-      deliver_beat(far_end);
+      hear(from);
       if (uplink != nullptr && !is_urgent(message)) say(far_end, false);
     }
     void deliver_beat(NodeId far_end) override {
-      Received& from = received[far_end];
-      if (from.heard_at != kNever)
-        from.longest_silence = std::max(from.longest_silence, now() - from.heard_at);
-      from.heard_at = now();
+      ++received[far_end].beats;
+      hear(received[far_end]);
     }
     void disconnected(NodeId far_end) override { told_dead.push_back(far_end); }
 
@@ -90,14 +91,20 @@ class VirtualGateways {
     std::map<NodeId, std::uint64_t> sent;
     std::map<NodeId, Received> received;
     std::vector<NodeId> told_dead;
-    std::size_t frames_out = 0, relayed_out = 0, handshakes = 0, refused = 0;
+    std::size_t frames_out = 0, relayed_out = 0, bundles_out = 0, handshakes = 0, refused = 0;
 
    private:
+    void hear(Received& from) const {
+      if (from.heard_at != kNever)
+        from.longest_silence = std::max(from.longest_silence, now() - from.heard_at);
+      from.heard_at = now();
+    }
+
     VirtualGateways& world_;
   };
 
   explicit VirtualGateways(Shape shape)
-      : shape_(shape), site_(fabric(), {8, shape.hosts, 1}), random_(shape.seed) {
+      : shape_(shape), site_(fabric(shape), {8, shape.hosts, 1}), random_(shape.seed) {
     for (const SpineId spine : site_.switches()) {
       if (!carries_only_control() || site_.fabric.kind_of(spine) == SpineKind::kDemandAware)
         switches_.push_back(start(node_of(spine)).id);
@@ -166,11 +173,11 @@ class VirtualGateways {
     std::string payload;
   };
 
-  static Fabric fabric() {
+  static Fabric fabric(Shape shape) {
     Fabric made;
     made.tors = 8;
     made.statics.spines = made.rotors.spines = 1;
-    made.demand_aware.spines = 2;
+    made.demand_aware.spines = shape.demand_aware_spines;
     return made;
   }
   [[nodiscard]] bool carries_only_control() const { return shape_.connections == Connections::kOnlyControl; }
