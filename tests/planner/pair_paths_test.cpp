@@ -1,4 +1,4 @@
-#include "control/planner/pair_paths.h"
+#include "control/planner/paths/pair_paths.h"
 
 #include <gtest/gtest.h>
 

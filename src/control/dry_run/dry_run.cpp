@@ -4,7 +4,7 @@
 #include "control/controller/leader_core.h"
 #include "control/controller/state/stored_form.h"
 #include "control/dry_run/loss_estimate.h"
-#include "control/planner/conditions.h"
+#include "control/planner/terms/conditions.h"
 #include "fabric/sweep.h"
 
 namespace heliostat {

@@ -2,7 +2,7 @@
 
 #include "control/controller/live/demand_table.h"
 #include "control/dry_run/ideal_switches.h"
-#include "control/planner/shortfall.h"
+#include "control/planner/paths/shortfall.h"
 #include "fabric/overflow.h"
 #include "protocol/steady_model.h"
 

@@ -1,6 +1,6 @@
 heliostat_library(planner heliostat_fabric)
 
-# The same code again, with wider sets of spines and under another namespace. See spine_set.h.
+# The same code again, with wider sets of spines and under another namespace. See terms/spine_set.h.
 get_target_property(sources heliostat_planner SOURCES)
 list(REMOVE_ITEM sources make_planner.cpp)
 add_library(heliostat_wide_planner STATIC ${sources})

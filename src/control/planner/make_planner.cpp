@@ -1,6 +1,6 @@
 // Chooses between the two builds of the planner. See spine_set.h.
 #include "control/planner/planner.h"
-#include "control/planner/spine_set.h"
+#include "control/planner/terms/spine_set.h"
 
 namespace heliostat {
 

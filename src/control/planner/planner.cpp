@@ -1,17 +1,17 @@
 #include "control/planner/planner.h"
 
-#include "control/planner/adaptive.h"
 #include "control/planner/baselines/greedy.h"
 #include "control/planner/baselines/helios.h"
 #include "control/planner/baselines/none.h"
 #include "control/planner/baselines/whole_spines.h"
-#include "control/planner/drained_ports.h"
-#include "control/planner/explain.h"
-#include "control/planner/pace.h"
+#include "control/planner/board/explain.h"
+#include "control/planner/claims/drained_ports.h"
+#include "control/planner/claims/rerouting_drains.h"
+#include "control/planner/claims/restart_room.h"
+#include "control/planner/claims/targets.h"
 #include "control/planner/placer/bursts.h"
-#include "control/planner/rerouting_drains.h"
-#include "control/planner/restart_room.h"
-#include "control/planner/targets.h"
+#include "control/planner/policy/adaptive.h"
+#include "control/planner/policy/pace.h"
 
 namespace heliostat::planning {
 namespace {

@@ -3,7 +3,7 @@
 #include "control/controller/live/restart_hold.h"
 #include "control/controller/requests/removal_gate.h"
 #include "control/controller/requests/request_checks.h"
-#include "control/planner/conditions.h"
+#include "control/planner/terms/conditions.h"
 
 namespace heliostat {
 namespace {

@@ -1,6 +1,6 @@
 #include "control/planner/advisers/auction.h"
 
-#include "control/planner/relayed_loads.h"
+#include "control/planner/room/relayed_loads.h"
 
 namespace heliostat::planning {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "control/planner/advisers/repacker.h"
 #include "control/planner/advisers/trade_search.h"
-#include "control/planner/need_queue.h"
-#include "control/planner/staging.h"
+#include "control/planner/demand/need_queue.h"
+#include "control/planner/room/staging.h"
 
 namespace heliostat::planning {
 

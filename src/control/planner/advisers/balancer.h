@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/planner/advisers/cycle_search.h"
-#include "control/planner/staging.h"
+#include "control/planner/room/staging.h"
 
 namespace heliostat::planning {
 

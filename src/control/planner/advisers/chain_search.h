@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "control/planner/advisers/ledger.h"
+#include "control/planner/board/ledger.h"
 
 namespace heliostat::planning {
 

@@ -1,7 +1,7 @@
 // Finds pairs that can all take each other's ports on one spine.
 #pragma once
 
-#include "control/planner/advisers/ledger.h"
+#include "control/planner/board/ledger.h"
 
 namespace heliostat::planning {
 

@@ -1,7 +1,7 @@
 // Finds a few circuits to give up for a few others that carry more.
 #pragma once
 
-#include "control/planner/advisers/ledger.h"
+#include "control/planner/board/ledger.h"
 
 namespace heliostat::planning {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "control/planner/peak_rows.h"
+#include "control/planner/room/peak_rows.h"
 
 namespace heliostat::planning {
 

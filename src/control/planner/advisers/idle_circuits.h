@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "control/planner/advisers/ledger.h"
+#include "control/planner/board/ledger.h"
 
 namespace heliostat::planning {
 

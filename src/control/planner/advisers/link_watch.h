@@ -1,7 +1,7 @@
 // Finds the pairs whose traffic meets a full static link, or a full rotor link from a relay.
 #pragma once
 
-#include "control/planner/staging.h"
+#include "control/planner/room/staging.h"
 
 namespace heliostat::planning {
 

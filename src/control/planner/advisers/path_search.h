@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/random.h"
-#include "control/planner/board.h"
+#include "control/planner/board/board.h"
 
 namespace heliostat::planning {
 

@@ -5,8 +5,8 @@
 
 #include "control/planner/advisers/exchange_search.h"
 #include "control/planner/advisers/path_search.h"
-#include "control/planner/need_queue.h"
-#include "control/planner/staging.h"
+#include "control/planner/demand/need_queue.h"
+#include "control/planner/room/staging.h"
 
 namespace heliostat::planning {
 

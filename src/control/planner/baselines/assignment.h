@@ -4,7 +4,7 @@
 #include <limits>
 #include <vector>
 
-#include "control/planner/advisers/ledger.h"
+#include "control/planner/board/ledger.h"
 #include "fabric/matching.h"
 
 namespace heliostat::planning {

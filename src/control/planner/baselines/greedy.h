@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/planner/baselines/rounds.h"
-#include "control/planner/need_queue.h"
+#include "control/planner/demand/need_queue.h"
 
 namespace heliostat::planning {
 

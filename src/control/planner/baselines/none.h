@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/planner/strategy.h"
+#include "control/planner/policy/strategy.h"
 
 namespace heliostat::planning {
 

@@ -1,7 +1,7 @@
 // The rollout modes that take whole spines dark.
 #pragma once
 
-#include "control/planner/board.h"
+#include "control/planner/board/board.h"
 
 namespace heliostat::planning {
 

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "control/planner/planner.h"
-#include "control/planner/terms.h"
+#include "control/planner/terms/terms.h"
 
 namespace heliostat::planning {
 

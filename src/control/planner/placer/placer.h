@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "control/planner/placer/inbox.h"
-#include "control/planner/staging.h"
+#include "control/planner/room/staging.h"
 
 namespace heliostat::planning {
 

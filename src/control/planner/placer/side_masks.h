@@ -3,7 +3,7 @@
 
 #include <limits>
 
-#include "control/planner/board.h"
+#include "control/planner/board/board.h"
 
 namespace heliostat::planning {
 
