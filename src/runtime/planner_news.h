@@ -39,4 +39,28 @@ class PlannerNews {
   std::vector<RowView> views_;  // Scratch.
 };
 
+// Says how many of the waiting rows a planner takes in one turn.
+//
+// A burst goes in slices, so that one stage commits while the next is planned. But each turn also has costs
+// that do not depend on its rows, and steady traffic may bring more than a slice in that time. The queue
+// would then grow for ever. So once it has outlasted a burst, each turn takes all of it.
+// See journal/a-standing-queue.md.
+class RowSlices {
+ public:
+  // These take about as long to plan as a stage takes to commit.
+  static constexpr std::size_t kRows = 1024;
+
+  explicit RowSlices(const Fabric& fabric) : longest_burst_(fabric.flight_time() / 2) {}
+
+  // Call at the start of each turn.
+  std::size_t most_rows(Time now, std::size_t waiting) {
+    queued_since_ = waiting <= kRows ? kNever : std::min(queued_since_, now);
+    return queued_since_ < now - longest_burst_ ? PlannerNews::kAllRows : kRows;
+  }
+
+ private:
+  Duration longest_burst_;
+  Time queued_since_ = kNever;  // Every turn since then has found more than a slice.
+};
+
 }  // namespace heliostat

@@ -19,9 +19,6 @@ namespace {
 
 // So many rows are a burst, which does not wait to be asked for.
 constexpr std::size_t kRowsOfBurst = 256;
-// These take about as long to plan as a stage takes to commit, so the two overlap through a burst.
-constexpr std::size_t kRowsPerStage = 1024;
-constexpr std::size_t kMostRowsATor = 3;
 // Past so many rows, each ToR keeps only its last. Past so many other inputs, the planner has hung for a long
 // time, and the caller waits for it.
 constexpr std::size_t kMostNews = 1 << 16;
@@ -234,15 +231,15 @@ class PlannerThread {
     busy_ = false;
     changed_.notify_all();
     wake_();
+    RowSlices slices(fabric_);
     for (bool informed = false;;) {
       changed_.wait(
           lock, [&] { return stopping_ || (asked_ && !interrupted_ && stages_.size() < kMostStagesAhead); });
       if (stopping_) return;
       if (taken_.size() == 0) std::swap(taken_, news_);
       // The first plan must see every row, or it would take busy circuits for idle.
-      // Nor are rows worth planning once newer ones wait behind them.
-      const bool lags = taken_.rows() + news_.rows() > kMostRowsATor * fabric_.tors;
-      const std::size_t most_rows = informed && !lags ? kRowsPerStage : PlannerNews::kAllRows;
+      const std::size_t most_rows =
+          informed ? slices.most_rows(clock_now(), taken_.rows() + news_.rows()) : PlannerNews::kAllRows;
       informed = informed_;
       asked_ = false;
       busy_ = true;

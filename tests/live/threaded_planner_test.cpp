@@ -240,6 +240,38 @@ TEST_F(ThreadedPlannerTest, AnInterruptionSeesTheRowsBeforeIt) {
               testing::HasSubstr("190.0 Gb/s"));
 }
 
+// A planner in virtual time, whose turn takes half a millisecond, and 0.6 microseconds for each row.
+class RowSlicesTest : public testing::Test {
+ protected:
+  // Returns the rows that it took.
+  std::size_t take_turn(std::size_t arriving_a_ms) {
+    const std::size_t taken = std::min(waiting_, slices_.most_rows(now_, waiting_));
+    const Duration turn = 500us + (600ns * static_cast<std::int64_t>(taken));
+    now_ += turn;
+    waiting_ += (arriving_a_ms * static_cast<std::size_t>(turn / 1us) / 1000) - taken;
+    return taken;
+  }
+
+  RowSlices slices_{Fabric()};
+  Time now_;
+  std::size_t waiting_ = 0;
+};
+
+TEST_F(RowSlicesTest, EachBurstGoesInSlices) {
+  for (int burst = 0; burst < 3; ++burst, now_ += 100ms) {
+    for (waiting_ = 4 * RowSlices::kRows; waiting_ > 0;) EXPECT_EQ(take_turn(0), RowSlices::kRows);
+  }
+}
+
+// In slices, it could take only 920 rows a millisecond.
+TEST_F(RowSlicesTest, NoQueueStandsWhileLargerTurnsWouldKeepUp) {
+  constexpr std::size_t kRowsAMs = 1100;
+  while (now_ < Time(1s)) {
+    take_turn(kRowsAMs);
+    ASSERT_LT(waiting_, 4 * kRowsAMs);
+  }
+}
+
 TEST(PlannerNews, KeepsEachTorsLastRowInItsPlace) {
   Fabric fabric;
   fabric.tors = 32;
