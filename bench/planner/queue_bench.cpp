@@ -241,4 +241,5 @@ int run(const std::vector<std::string>& words) {
 }  // namespace
 }  // namespace heliostat
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a benchmark may end on one.
 int main(int count, char** words) { return heliostat::run({words + 1, words + count}); }

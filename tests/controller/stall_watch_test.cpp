@@ -49,6 +49,18 @@ TEST_F(StallWatchTest, OneThatHasStalledIsSlowUntilItHasAnsweredPromptlyForASeco
   EXPECT_FALSE(watch_.slow(kWatched));
 }
 
+TEST_F(StallWatchTest, ASlowOneIsGivenUpSoonerButNotWithinTwoRoundTrips) {
+  for (const Duration round_trip : {0ms, 3ms}) {
+    watch_ = StallWatch(Fabric());
+    watch_.set_round_trip(round_trip);
+    stall(kWatched);
+    watch_.reset(kWatched);
+    const Duration silence = stall(kWatched) - kStart;
+    EXPECT_GT(silence, 2 * round_trip + 1ms);
+    EXPECT_LT(silence, 2 * round_trip + 4ms);
+  }
+}
+
 TEST_F(StallWatchTest, AnIdleSwitchIsNotAsked) {
   watch_.advance(kStart, kWatched, false);
   EXPECT_FALSE(watch_.advance(kStart + 1s, kWatched, false).ask);

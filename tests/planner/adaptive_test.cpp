@@ -303,6 +303,53 @@ TEST(Adaptive, OnAStalledSpineReplacesOnlyTheCircuitsThatHaveYetToLight) {
   EXPECT_TRUE(rig.has({0, 4, 5}));
 }
 
+TEST(Adaptive, AStallCostsNoWorkForTheCircuitsThatAreLit) {
+  constexpr int kTors = 512;
+  Rig rig(without_fillers(fabric_of(kTors, 2)));
+  for (int src = 0; src < kTors; ++src) rig.demand(src, (src + 1) % kTors, kBusy);
+  rig.run(200ms);
+  for (const bool stalled : {true, false}) {
+    rig.planner().observe(seen::Stalled{rig.spine(0), stalled});
+    EXPECT_LT(rig.planner().plan(rig.now()).work, kTors);
+  }
+}
+
+TEST(Adaptive, ACircuitThatFallsIdleOnAStalledSpineStaysUntilThatAnswers) {
+  Rig rig(without_fillers(fabric_of(8, 2)));
+  rig.demand(0, 1, kBusy);
+  rig.run(200ms);
+  ASSERT_TRUE(rig.has({0, 0, 1}));
+  rig.planner().observe(seen::Stalled{rig.spine(0), true});
+  rig.demand(0, 1, Rate());
+  rig.demand(0, 2, gbps(190));
+  rig.run(50ms);
+  EXPECT_TRUE(rig.has({0, 0, 1}) && rig.has({1, 0, 2}));
+  rig.planner().observe(seen::Stalled{rig.spine(0), false});
+  rig.run(1ms);
+  EXPECT_TRUE(rig.has({0, 0, 2}));
+}
+
+TEST(Adaptive, ANeedThatOnlySlowSpinesCanMeetGetsTwoCircuitsUntilOneIsLit) {
+  for (const bool duplex : {false, true}) {
+    Fabric fabric = without_fillers(fabric_of(8, 3));
+    fabric.demand_aware.duplex = duplex;
+    Rig rig(fabric);
+    for (const int spine : {0, 1, 2}) rig.planner().observe(seen::Slow{rig.spine(spine), true});
+    rig.demand(0, 1, kBusy);
+    rig.run(1ms);
+    ASSERT_TRUE(rig.has({0, 0, 1}) && rig.has({1, 0, 1}));
+    rig.planner().observe(seen::Stalled{rig.spine(0), true});
+    rig.run(1ms);
+    EXPECT_EQ(rig.circuits(0, 1), 2) << "the second stands in for the first";
+    rig.planner().observe(seen::Stalled{rig.spine(0), false});
+    rig.run(20ms);
+    rig.demand(0, 2, gbps(190));
+    rig.run(1ms);
+    EXPECT_EQ(rig.circuits(0, 2), 2);
+    EXPECT_EQ(rig.circuits(0, 1), 1);
+  }
+}
+
 TEST(Adaptive, UsesASlowSpineLastAndMovesNothingForIt) {
   for (const bool duplex : {false, true}) {
     Fabric fabric = without_fillers(fabric_of(8, 2));

@@ -65,7 +65,7 @@ struct Stalled {
 };
 
 // The spine's agent has stalled lately, and may well again. A new circuit goes there only if no other spine
-// has spare ports for its pair. Nothing is moved for it.
+// has spare ports for its pair, and then to a second spine too if ports are plenty. Nothing is moved for it.
 struct Slow {
   SpineId spine;
   bool slow = false;

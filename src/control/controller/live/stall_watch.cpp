@@ -8,6 +8,7 @@ namespace heliostat {
 StallWatch::StallWatch(const Fabric& fabric)
     : ask_after_(fabric.control.report_period / 2),
       patience_(std::max(3 * ask_after_, fabric.control.stuck_after / 4)),
+      haste_(std::chrono::ceil<std::chrono::microseconds>(patience_ / 9)),
       room_(static_cast<std::int64_t>((fabric.demand_aware.spines + 2) / 4)),
       called_in_(fabric.spine_count()),
       switches_(fabric.spine_count()),
@@ -20,15 +21,11 @@ StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool de
   if (now >= slow_until_[spine]) slow_until_[spine] = kLongAgo;
   if (!(busy || slow(spine)) || silence.stalled) return {.ask = called};
   if (!device_silent) {
-    const int haste = slow(spine) ? 3 : 1;
-    if (silence.ask_at == kNever)
-      silence.ask_at = now + std::chrono::ceil<std::chrono::microseconds>(ask_after_ / haste);
+    if (silence.ask_at == kNever) silence.ask_at = now + (slow(spine) ? haste_ : ask_after_);
     if (now < silence.ask_at) return {.ask = called, .next = silence.ask_at};
     const bool ask = silence.overdue_at == kNever;
     if (ask) {
-      silence.overdue_at =
-          now + std::max<Duration>(std::chrono::ceil<std::chrono::microseconds>(patience_ / haste),
-                                   2 * round_trip_);
+      silence.overdue_at = now + std::max(slow(spine) ? haste_ : patience_, 2 * round_trip_);
       silence.long_at = now + std::max(patience_, 2 * round_trip_);
     }
     if (now < silence.overdue_at) return {.ask = ask || called, .next = silence.overdue_at};

@@ -10,7 +10,7 @@ namespace heliostat {
 //
 // A switch that has stalled is likely to do so again, so it counts as slow until a second has passed without
 // a stall. The planner leaves it idle if it can, so a slow switch is watched as if it were busy. Otherwise it
-// would take needs to find out that it still stalls. Its moves also go elsewhere after a third of the usual
+// would take needs to find out that it still stalls. Its moves also go elsewhere after a sixth of the usual
 // silence, though only a silence of the usual length keeps it slow.
 //
 // Silence is timed from a question, so a leader that was paused blames nobody. When over a quarter of the
@@ -51,6 +51,7 @@ class StallWatch {
 
   Duration ask_after_;
   Duration patience_;
+  Duration haste_;  // Stands for both of those at a slow switch.
   Duration round_trip_{};
   std::int64_t room_;  // How many more switches may count as stalled without a roll call.
   std::uint64_t roll_calls_ = 0;

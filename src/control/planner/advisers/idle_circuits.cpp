@@ -39,7 +39,7 @@ void IdleCircuits::take_idled(Effort& effort) {
     if (ended >= effort.now - returns_.memory()) {
       board_.set_idle_cost(circuit, kKept);
       kept_.emplace_back(effort.now, circuit);
-    } else if (!lit && !bars_.is_short(circuit.pair())) {
+    } else if (!lit && !bars_.is_short(circuit.pair()) && board_.conditions().usable(circuit.spine)) {
       board_.disconnect(circuit);
     } else {
       // A heavy pair's circuits all cost what its last one carries, which may be little.
@@ -75,9 +75,13 @@ void IdleCircuits::sweep(Sweep& sweep, Duration wait, std::size_t& most, Effort&
       board_.ports().prefetch(receiver(queue[kAhead].second.dst));
     }
     ++effort.work;
-    if (!idle(circuit) || board_.ports().cost(sender(circuit.src), circuit.spine) == kKept ||
+    if (!idle(circuit) || board_.ports().cost_if_open(sender(circuit.src), circuit.spine) == kKept ||
         bars_.is_short(circuit.pair()))
       continue;
+    if (!board_.conditions().usable(circuit.spine)) {
+      queue.emplace_back(effort.now, circuit);
+      continue;
+    }
     board_.disconnect(circuit);
     --sweep.allowances.front().second;
   }

@@ -34,7 +34,8 @@ class IdleCircuits {
   };
 
   [[nodiscard]] bool idle(CrossConnect circuit) const {
-    return board_.ports().has(circuit) && is_spare(board_.ports().cost(sender(circuit.src), circuit.spine));
+    return board_.ports().has(circuit) &&
+           is_spare(board_.ports().cost_if_open(sender(circuit.src), circuit.spine));
   }
   bool allowed(Sweep& sweep, Time idle_since) const;
   void sweep(Sweep& sweep, Duration wait, std::size_t& most, Effort& effort);

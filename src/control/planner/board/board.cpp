@@ -125,14 +125,23 @@ void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
   wake(receiver(tor));
 }
 
-void Board::set_usable(Spine spine, bool usable) { set_spine(conditions_.down, spine, !usable); }
-void Board::set_stalled(Spine spine, bool stalled) { set_spine(conditions_.stalled, spine, stalled); }
-
-void Board::set_spine(SpineSet& marked, Spine spine, bool member) {
-  if (holds(marked, spine) == member) return;
-  assign(marked, spine, member);
+void Board::set_usable(Spine spine, bool usable) {
+  if (holds(conditions_.down, spine) != usable) return;
+  assign(conditions_.down, spine, !usable);
   for (const Side side : watched_.ids()) reprice(side, spine);
   mark_all();
+}
+
+// On busy machines switches stall a hundred times a second, so this must not review every sender. Only those
+// with a circuit that has yet to light there gain or lose one.
+void Board::set_stalled(Spine spine, bool stalled) {
+  if (holds(conditions_.stalled, spine) == stalled) return;
+  assign(conditions_.stalled, spine, stalled);
+  ports_.set_closed(conditions_.stalled);
+  for (const TorId src : rows_.ids()) {
+    if (!holds(draft_.lit(src), spine) && ports_.peer(sender(src), spine) != kNoTor) mark(src);
+  }
+  wake_all();
 }
 
 void Board::bar_port(IdVector<Side, SpineSet>& barred, Port port, bool member) {
@@ -257,7 +266,7 @@ void Board::mark_all() {
 
 void Board::reprice(Side side, Spine spine) {
   if (const std::optional<CrossConnect> circuit = ports_.holder(side, spine)) return mark(circuit->src);
-  const bool closed = !conditions_.usable(spine) || conditions_.barred(side, spine) ||
+  const bool closed = holds(conditions_.down, spine) || conditions_.barred(side, spine) ||
                       holds(conditions_.drained[side], spine);
   ports_.set(side, spine, kNoTor, closed ? kLocked : kEmpty);
   wake(side);

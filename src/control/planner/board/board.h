@@ -280,7 +280,6 @@ class Board {
   void hold_surplus_of_half(CrossConnect going);
   void evict(const PortTable::Fibres& fibres);
   void bar_port(IdVector<Side, SpineSet>& barred, Port port, bool member);
-  void set_spine(SpineSet& marked, Spine spine, bool member);
   void reprice(Side side, Spine spine);
   void assign_row(Time now, const RowView& row);
 
@@ -346,7 +345,7 @@ class Board {
 inline void Board::clear(Side side, Spine spine, Worth was) {
   Worth cost = kFreed;
   if (!is_spare(was)) {
-    if (!conditions_.usable(spine) || conditions_.barred(side, spine)) cost = kLocked;
+    if (holds(conditions_.down, spine) || conditions_.barred(side, spine)) cost = kLocked;
     wake(side);
     if (is_guess(was) && sends(side)) findings_.changed.add(tor_of(side));  // So that the guess waits again.
   }

@@ -20,6 +20,9 @@ namespace heliostat::planning {
 // two halves of a link are two such circuits, and taking either port of a ToR ends both. So every query that
 // does not say "own" gives what the whole link costs. Under a cabling a circuit also needs a fibre, and may
 // have to evict another for it.
+//
+// A spine can be closed for a while. Its ports then keep their own costs, but every other query finds them
+// locked. So closing a spine, and opening it again, touches no port.
 class PortTable {
  public:
   struct Offer {
@@ -70,9 +73,14 @@ class PortTable {
   [[nodiscard]] Worth own_cost(Side side, Spine spine) const {
     return block(side, spine).cost[spine % kBlockSpines];
   }
-  [[nodiscard]] Worth cost(Side side, Spine spine) const {
+  [[nodiscard]] Worth cost_if_open(Side side, Spine spine) const {
     const Worth own = own_cost(side, spine);
     return duplex_ ? worth_of_link(own, own_cost(opposite(side), spine)) : own;
+  }
+  [[nodiscard]] Worth cost(Side side, Spine spine) const {
+    if (costs_are_own_) [[likely]]
+      return own_cost(side, spine);
+    return holds(closed_, spine) ? kLocked : cost_if_open(side, spine);
   }
   [[nodiscard]] std::optional<CrossConnect> holder(Side side, Spine spine) const {
     const TorId other = peer(side, spine);
@@ -125,13 +133,13 @@ class PortTable {
   // Those, and the ones that only a guess holds.
   [[nodiscard]] SpineSet unused(Side side) const { return cheaper_than(side, kLeastTraffic); }
   [[nodiscard]] Worth cheapest_cost(TorPair pair) const {
-    if (!plain_) return cheapest_on_equipment(pair).cost;
+    if (!offers_are_own_) return cheapest_on_equipment(pair).cost;
     return least([=, this](Spine spine) { return own_costs(pair, spine); });
   }
   // The spine on which a pair's two ports and its fibres cost least together; the lowest such. But spare
   // ports on any other spine come before those on a slow one.
   [[nodiscard]] Offer cheapest(TorPair pair) const {
-    const Offer offer = plain_ ? cheapest_ports(pair) : cheapest_on_equipment(pair);
+    const Offer offer = offers_are_own_ ? cheapest_ports(pair) : cheapest_on_equipment(pair);
     if (!holds(slow_, offer.spine) || !is_spare(offer.cost)) [[likely]]
       return offer;
     const Offer prompt = search_cheapest(pair, ~slow_ & spines_below(static_cast<Spine>(spines_)));
@@ -139,6 +147,12 @@ class PortTable {
   }
   [[nodiscard]] SpineSet slow() const { return slow_; }
   void set_slow(Spine spine, bool slow) { assign(slow_, spine, slow); }
+  [[nodiscard]] SpineSet closed() const { return closed_; }
+  void set_closed(SpineSet spines) {
+    closed_ = spines;
+    costs_are_own_ = !duplex_ && spines == 0;
+    offers_are_own_ = plain_ && spines == 0;
+  }
 
   // Good enough to prefetch by.
   [[nodiscard]] Spine likely_cheapest(TorPair pair) const {
@@ -185,9 +199,11 @@ class PortTable {
   }
   [[nodiscard]] Sixteen costs(Side side, Spine spine) const {
     const Sixteen own = own_costs(side, spine);
-    if (!duplex_) [[likely]]
+    if (costs_are_own_) [[likely]]
       return own;
-    return own.joined_with(own_costs(opposite(side), spine), kLeastTraffic, kLocked - 1);
+    const Sixteen link =
+        duplex_ ? own.joined_with(own_costs(opposite(side), spine), kLeastTraffic, kLocked - 1) : own;
+    return closed_ == 0 ? link : link.with(sixteen_of(closed_, spine), kLocked);
   }
   [[nodiscard]] Sixteen own_costs(TorPair pair, Spine spine) const {
     return own_costs(sender(pair.src), spine) + own_costs(receiver(pair.dst), spine);
@@ -245,7 +261,11 @@ class PortTable {
   std::unique_ptr<Bundles> bundles_;
   IdVector<TorId, SpineSet> cabled_;  // The spines that each ToR has ports on. Empty if all have all.
   SpineSet slow_ = 0;
+  SpineSet closed_ = 0;
   bool plain_ = !duplex_ && !bundles_;
+  // The usual cases, in which a port's or a circuit's cost can be read straight from the table.
+  bool costs_are_own_ = !duplex_;
+  bool offers_are_own_ = plain_;
   std::vector<Block> blocks_;  // The first sixteen spines of every side, then the next.
 };
 

@@ -61,8 +61,8 @@ template <std::size_t kMostBlocks>
   Sender& state = senders_[src];
   const SpineSet good = working(src);
   const bool unknown = conditions_.freshness[src] == Freshness::kStale;
-  SpineSet open = unknown ? 0 : good & ~conditions_.stalled & ~state.pinned & ~state.ordered;
-  state.awaits_light = (state.ordered | conditions_.stalled) != 0;
+  SpineSet open = unknown ? 0 : good & ~state.pinned & ~state.ordered;
+  state.awaits_light = (state.ordered | (conditions_.stalled & ~good & ~ports_.empty(from))) != 0;
   for_each_spine(ports_.own_cheaper_than(from, kLocked) & ~ports_.empty(from) & ~open,
                  [&](Spine spine) { set_costs({src, ports_.peer(from, spine)}, only(spine), kLocked); });
   if (conditions_.tors_gone > 0) open &= ~price_gone(src, open);

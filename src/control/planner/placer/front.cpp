@@ -62,7 +62,26 @@ inline bool Front::fit(Need need, Worth most_cost) {
   const auto [spine, cost] = board_.ports().cheapest(need.pair);
   if (cost > most_cost) return false;
   board_.take_spare_ports({spine, need.pair.src, need.pair.dst}, need.worth);
+  if (holds(board_.ports().slow(), spine)) [[unlikely]]
+    on_slow_spines_.push_back(need);
   return true;
+}
+
+// A slow switch often stalls before the circuit is lit, and finding that out takes most of a dark time. Two
+// seldom stall together. The review lets the later circuit go once the other is lit. Until then it must not
+// keep the next need waiting, so it takes no side's last spare port.
+[[gnu::noinline]] void Front::add_second_circuits(Effort& effort) {
+  const PortTable& ports = board_.ports();
+  for (const Need need : on_slow_spines_) {
+    const auto [src, dst] = need.pair;
+    const auto [spine, cost] = ports.cheapest(need.pair);
+    if (cost >= kKept || count(ports.spare(sender(src))) < 2 || count(ports.spare(receiver(dst))) < 2)
+      continue;
+    board_.take_spare_ports({spine, src, dst}, need.worth);
+    board_.mark(src);
+    effort.resume_at(effort.now);
+  }
+  effort.work += kWorkPerNeed * std::ssize(on_slow_spines_);
 }
 
 // Returns how many fit. The others are blocked.
@@ -240,6 +259,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
     if (!holds_swaps) met += unblock(effort, tried);
   }
   if (holds_swaps && !blocked_.empty()) swaps_held_at_ = std::min(held_at, effort.now);
+  if (!on_slow_spines_.empty() && !burst && !behind()) add_second_circuits(effort);
+  on_slow_spines_.clear();
   // So many are blocked only where ports are short, and more rows will not help.
   if (blocked_.size() > kMostBlockedPerTor * board_.fabric().tors) blocked_.clear();
   effort.resume_at(guesses_yield_at_);

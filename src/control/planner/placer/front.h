@@ -34,6 +34,7 @@ class Front {
   bool fit_by_swap(Time now, Need need, Worth most_cost);
   bool make(Time now, Need need, const Swap& swap);
   void find_swap(Time now, Side staying, Side shifting, Worth most_cost, bool only_dark, Swap& best) const;
+  void add_second_circuits(Effort& effort);
   std::int64_t fit_all(Time now, std::span<const Need> needs);
   bool place(Effort& effort, Need need, Time since);
   void prefetch_ports(TorPair pair) const;
@@ -48,6 +49,7 @@ class Front {
   Backlog backlog_;
   // Needs that are tried again for a while, each time that as many circuits have fallen idle.
   std::vector<std::pair<Need, Time>> blocked_;
+  std::vector<Need> on_slow_spines_;  // Of this turn.
   std::size_t freed_ = 0;
   std::size_t rows_of_burst_ = 0;
   Time swaps_held_at_ = kNever;

@@ -8,7 +8,8 @@ template <class Mask>
   const PortTable& table = board_.ports();
   Ports& ports = sides_[side];
   table.copy_peers(side, ports.peer);
-  const auto below = [&](Worth cost) { return Ports::mask_of(table.own_cheaper_than(side, cost)); };
+  const SpineSet open = ~table.closed();
+  const auto below = [&](Worth cost) { return Ports::mask_of(table.own_cheaper_than(side, cost) & open); };
   ports.spare = below(kMostSpare + 1);
   ports.empty = below(kFreed);
   ports.kept = static_cast<Mask>(~below(kIdle));
