@@ -9,3 +9,6 @@ The product was right.
 
 **Fix.** The counts moved to virtual time, where they are exact. The new test also checks that two beats leave in one frame, which the old one's name claimed and nothing asserted.
 A test on sockets still shows that beats pass both ways, name their sender, and reach no other switch.
+
+**Others of its kind.** `scripts/checks/find_races.py` now stops tests at random. It failed the old test in 3 runs of 300, and found it again among all 310 live tests in 12 rounds.
+The only other that failed there was `EventLoopTest.InAHurryItLooksAgainWithoutBeingWoken`, twice. That was the tool's doing: a stop interrupts `epoll_wait`, which a busy machine does not.
