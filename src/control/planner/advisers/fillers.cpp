@@ -25,7 +25,8 @@ Fillers::Fillers(Board& board, Ledger& ledger, const PeakRows& peaks)
       loads_(ledger.loads()),
       peaks_(peaks),
       most_for_pair_(2 * even_share(board.fabric())),
-      free_(std::size_t{2} * board.spines()) {}
+      free_(std::size_t{2} * board.spines()),
+      thinned_(2 * board.fabric().tors) {}
 
 // Ports come free in many ways, so passes repeat for as long as any side is short of room.
 Time Fillers::due() const {
@@ -129,9 +130,12 @@ Rate Fillers::room_beyond(Side far) const {
   });
 }
 
-// A pair that was once heavy leaves many circuits side by side, which relay no more than a few would.
+// A pair that was once heavy leaves many circuits side by side, which relay no more than a few would. They
+// show as a change in the side's fillers, unless they came and went between two passes, which a review finds.
 HELIO_INNER_LOOP void Fillers::thin_out(Side side, Effort& effort) {
-  for (SpineSet left = fillers_at(side); count(left) > most_for_pair_; effort.work += count(left) % 2) {
+  const SpineSet fillers = fillers_at(side);
+  if (std::exchange(thinned_[side], fillers) == fillers && !reviews_ends_) return;
+  for (SpineSet left = fillers; count(left) > most_for_pair_; effort.work += count(left) % 2) {
     const TorId peer = ports_.peer(side, first(left));
     const auto [src, dst] = pair_of(side, peer);
     SpineSet spines = left & ports_.spines_to(side, peer);

@@ -47,6 +47,7 @@ class Fillers {
   std::vector<Side> pass_;  // The sides that it has yet to visit.
   // For each spine, the ToRs whose transmit ports were free earlier in this pass, and then the receivers.
   std::vector<std::vector<TorId>> free_;
+  IdVector<Side, SpineSet> thinned_;  // The fillers that each side had when it was last thinned out.
   bool listed_ = false;
   bool reviews_ends_ = false;  // In this pass.
   Time next_review_ = kLongAgo;

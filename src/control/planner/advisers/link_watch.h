@@ -14,6 +14,7 @@ class LinkWatch {
       : board_(board), ledger_(ledger), staging_(staging) {}
 
   [[nodiscard]] Time due() const {
+    if (board_.spines() == 0) return kNever;  // No circuit could relieve what a look found.
     return changes() == changes_seen_ && survey_.receivers.empty() ? kNever : rested_at_;
   }
   // A whole look can take as long as a dark time, so each call does one step, and new needs go in between.
