@@ -126,11 +126,11 @@ TEST(Fillers, YieldAtOnceToANeedOrAGuessAndTheirOtherEndsAreLitAgain) {
   Rig rig(with_few_statics(32, 8));
   spread_from_all(rig, kSpreadThatNeedsRelays);
   rig.run(100ms);
-  rig.demand(0, 1, gbps(500));
+  rig.demand(0, 1, gbps(400));
   const std::vector guess{Expectation{TorId(2), TorId(3), 4, 50}};
   rig.planner().observe(seen::Expected{guess});
   rig.run(300us);
-  EXPECT_EQ(rig.circuits(0, 1), 5);
+  EXPECT_EQ(rig.circuits(0, 1), 4);
   EXPECT_EQ(rig.circuits(2, 3), 4);
   rig.run(200ms);
   EXPECT_EQ(circuits_in_all(rig), 32 * 8);
@@ -157,6 +157,54 @@ TEST(Fillers, OfAFullSideGiveWayToLightPairsOneAtATime) {
   }
   rig.run(200ms);
   EXPECT_EQ(served(), 8);
+}
+
+// Each of the first `senders` needs 7 of its 8 ports at once. Returns how many of those pairs have a circuit
+// before any can be lit.
+std::int64_t first_wave(Rate spread, int senders) {
+  constexpr int kTors = 128;
+  constexpr int kPeers = 7;
+  Fabric fabric = with_few_statics(kTors, 8);
+  fabric.planner.fill_from_percent = 0;
+  std::vector<Rig::Link> fillers(std::size_t{8} * kTors);  // None joins a sender to one of its new peers.
+  for (int port = 0; Rig::Link & link : fillers) {
+    link = {port / kTors, port % kTors, (port + 20 + (port / kTors)) % kTors};
+    ++port;
+  }
+  Rig rig(fabric, fillers);
+  spread_from_all(rig, spread);
+  rig.run(100ms);
+  std::vector<DemandRow> rows(rig.rows().begin(), rig.rows().begin() + senders);
+  for (DemandRow& row : rows) {
+    for (int peer = 1; peer <= kPeers; ++peer)
+      row.pairs.push_back({TorId((row.src.value + peer) % kTors), gbps(100)});
+    std::ranges::sort(row.pairs, {}, &PairDemand::dst);
+  }
+  rig.report(rows);
+  const auto served = [&] {
+    std::int64_t pairs = 0;
+    for (const DemandRow& row : rows) {
+      for (const PairDemand& pair : row.pairs)
+        pairs += rig.circuits(row.src.value, pair.dst.value) > 0 ? 1 : 0;
+    }
+    return pairs;
+  };
+  rig.run(fabric.demand_aware.reconfiguration / 2);
+  const std::int64_t first = served();
+  rig.run(4 * fabric.flight_time());
+  EXPECT_EQ(served(), kPeers * senders);
+  return first;
+}
+
+TEST(Fillers, HalfStayLitAtASenderWhoseOtherPathsCouldNotBridgeTheDarkTime) {
+  EXPECT_EQ(first_wave(kSpreadThatJustFits, 1), 4);
+  // In a burst, one sender's new circuit may take another's filler dark, and so free a port beyond its wave.
+  EXPECT_THAT(first_wave(kSpreadThatJustFits, 128),
+              testing::AllOf(testing::Gt(3 * 128), testing::Lt(6 * 128)));
+}
+
+TEST(Fillers, AllYieldAtOnceWhereTheOtherPathsBridgeTheDarkTime) {
+  for (const int senders : {1, 128}) EXPECT_EQ(first_wave(gbps(500), senders), 7 * senders);
 }
 
 TEST(Fillers, OutlastALullButGoForNewNeedsOnceTheLoadHasStayedAway) {

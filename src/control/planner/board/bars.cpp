@@ -142,6 +142,10 @@ void Bars::note_dark(Rate dark, Effort& effort) {
   effort.work += std::ssize(short_for_) / kSendersPerWork;
 }
 
+bool Bars::overflows_while_dark(TorId src, Rate dark, Rate remainder) const {
+  return remainder + dark + mean_named_ > paths_at(src) * kUsablePercent / 100;
+}
+
 // A side that is short stays so until its load is a quarter below the mark.
 void Bars::judge_shortage(Side side, const Loads& loads, bool full) {
   if (!short_from_percent_) return;

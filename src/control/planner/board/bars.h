@@ -43,6 +43,11 @@ class Bars {
   // cannot take it, they will not take that of the next such change either, and so count as short.
   void note_dark(TorId src, Rate dark, const Loads& loads);
   void note_dark(Rate dark, Effort& effort);
+  // What a ToR sends to named pairs on average, with circuits or without. If all of those move at once, each
+  // ToR relays as much for the others.
+  void note_named(Rate mean) { mean_named_ = mean; }
+  // Whether a sender's other paths could not take its traffic while `dark` of it waits for circuits.
+  [[nodiscard]] bool overflows_while_dark(TorId src, Rate dark, Rate remainder) const;
   // The sides that have begun or ceased to be. The reader removes them.
   [[nodiscard]] WorkList<Side>& turned() { return turned_; }
   // When an update may change something even if no load has changed.
@@ -96,6 +101,7 @@ class Bars {
   Worth beside_guesses_;
   IdVector<TorId, std::uint8_t> expecting_;  // For so many more seconds.
   Shared shared_;
+  Rate mean_named_;
   Time next_second_ = kLongAgo;
   // The loads that all sides share, when every side was last looked at.
   std::int64_t fabric_fill_ = 0;

@@ -239,6 +239,8 @@ void Ledger::catch_up(Effort& effort) {
 void Ledger::update_bars(Effort& effort) {
   bars_due_ = effort.now + kBarsPeriod;
   bars_.update(effort, loads_, board_.findings().changed);
+  if (bars_.any_short())
+    bars_.note_named((board_.total_traffic() - loads_.total_remainder) / std::ssize(accounts_));
   bars_.note_dark(board_.scale().mean_circuit() * board_.draft().awaited(), effort);
 }
 

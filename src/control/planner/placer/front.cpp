@@ -1,5 +1,7 @@
 #include "control/planner/placer/front.h"
 
+#include "control/planner/board/waves.h"
+
 namespace heliostat::planning {
 
 inline void Front::prefetch_ports(TorPair pair) const {
@@ -228,7 +230,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
     // A port that looks spare may be that of a pair in a pause. So staging judges what replaces a drained
     // circuit.
     if (ledger_.wait_to_connect(need->pair) == 0s && !board_.on_drained_port(need->pair) &&
-        !staging_.was_spared(need->pair))
+        !staging_.was_spared(need->pair) &&
+        !(ledger_.bars().any_short() && moves_in_waves(board_, ledger_.bars(), need->pair.src)))
       queue_.push(*need, backlog_.priority(*need, static_cast<int>(end - need - 1)));
   }
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall

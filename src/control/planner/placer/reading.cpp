@@ -1,4 +1,5 @@
 // How the placer learns of ports and needs.
+#include "control/planner/board/waves.h"
 #include "control/planner/placer/mask_placer.h"
 
 namespace heliostat::planning {
@@ -169,7 +170,10 @@ void MaskPlacer<Mask>::find_needs(std::size_t from, Effort& effort) {
   }
   effort.work += static_cast<std::int64_t>(end - from) / kItemsPerWork;
   const auto must_wait = [&](const Lack& lack) {
-    return board_.conditions().stale(lack.pair) || ledger_.wait_to_connect(lack.pair) > 0s;
+    const Ports& ports = sides_[sender(lack.pair.src)];
+    return board_.conditions().stale(lack.pair) || ledger_.wait_to_connect(lack.pair) > 0s ||
+           (ledger_.bars().any_short() &&
+            moves_in_waves(board_, ledger_.bars(), lack.pair.src, Rate(ports.uncarried), ports.remainder));
   };
   needs_ = static_cast<std::size_t>(std::remove_if(lacks + from, lacks + kept, must_wait) - lacks);
 }

@@ -1,5 +1,7 @@
 #include "control/planner/room/relayed_loads.h"
 
+#include "control/planner/board/waves.h"
+
 namespace heliostat::planning {
 namespace {
 
@@ -82,6 +84,7 @@ Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
 }
 
 bool waits_for_relays(const Board& board, const Bars& bars, Need need, std::span<const CrossConnect> move) {
+  if (waits_for_wave(board, bars, move)) return true;
   if (!bars.any_short() || need.worth >= board.threshold() || is_guess(need.worth)) return false;
   const auto cannot_spare = [&](Side side) { return bars.is_short(side) && has_moving_port(board, side); };
   return std::ranges::any_of(move, [&](CrossConnect circuit) {
