@@ -95,3 +95,23 @@ The profile of one window is flat, with nothing above 10%, so I went for fewer a
 That is one run each, and 3.43 was a lucky estimate. On smooth synthetic curves, `scale_search_test.cpp` requires a quarter fewer trials than bisection. The curve only ever shortens a step, since the drops of a light load say nothing of a sharp knee ahead.
 
 On the two hours of seed 2, windows now give 3.45 and an unbroken search 3.47. The unbroken search is still bisection, and it had given 3.36, before changes to the controller's reports. So the earlier gap of 3.3% was that search's own scatter, which remains.
+
+## Checked again, on fresh seeds
+
+By a model that had not built it, at 256 ToRs on a loaded machine. The mixed fabric has three classes: a quarter of the racks with eight circuits of 800 Gb/s, a quarter with four of 400, and half with none.
+
+| Fabric | Minutes | Seed | Unbroken | In windows | Core-seconds, unbroken and in windows |
+|---|---|---|---|---|---|
+| Packet | 60 | 7621 | 3.90 | 3.96 | 54, 69 |
+| Packet | 60 | 7625 | 3.86 | 3.82 | 40, 58 |
+| Packet | 120 | 7623 | 3.62 | 3.64 | 89, 138 |
+| Mixed | 60 | 7622 | 2.23 | 2.23 | 28, 54 |
+| Mixed | 120 | 7624 | 2.42 | 2.43 | 83, 111 |
+| 64 rotors | 60 | 7626 | 3.08 | 3.08 | 51, 75 |
+| Recommended | 40 | 7627 | 3.47 | 3.46 | 335, 350 |
+
+The worst is 1.5% off, and each pair named the same rack first. A day of seed 7601 on the packet fabric took 1,080 core-seconds and 250 MiB on four threads, in nine trials.
+
+An hour at 4,096 ToRs, of seed 7602, took 37 core-seconds on the default fabric, 32 on the packet fabric, and 68 with its circuits at 100 Gb/s. So the 74 that was [timed before](link-model-follows-change.md#on-a-quiet-machine) probably had the slower circuits too.
+
+With those, a quarter of a window near the limit is in `Trial::connect`, which stalls as it copies what it has just written. Writing the fields in place gained 3%, as the next vector load of the port table stalled instead. It was not kept.
