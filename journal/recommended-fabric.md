@@ -55,7 +55,7 @@ They were drains of each kind of spine, of three static spines together, of a To
 
 ## A day of records
 
-The manual tells a buyer to start from this fabric, and to compare it with rotors alone. A day at 256 ToRs would have taken about 15,000 core-seconds for each, and nearly all of it in the planner.
+The manual tells a buyer to start from this fabric, and to compare it with rotors alone. By extrapolation, searching a day at 256 ToRs took some 15,000 core-seconds for each, nearly all of it in the planner.
 These are the core-seconds for two minutes of records, one run each. The drops were the same after each change.
 
 | Fabric | Cause | At its load | At twice | At three times |
