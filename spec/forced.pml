@@ -15,17 +15,28 @@
  * With EMPTIED one replica loses its disk. It takes any token, but passes on no generation, and gives one up for an earlier one
  * that comes with a log. Its votes in ordinary elections are left to restart.pml.
  *
+ * With FIRST below SWITCHES, the cluster began with that many switches and grows. Nothing orders the copying of files, and a
+ * forced log may be from before the growth. So each write's leader goes by any number of switches from FIRST up, and any switch
+ * may be restarted with that number, larger or smaller than its last. An added switch is blank, and counts only once a leader
+ * has vouched for it. For that, more than half of the switches before it must accept the leader, so the quorum grows by one
+ * switch at a time. A switch keeps the largest number with which it has answered, and counts for no smaller one.
+ *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */
 #define N 3
 #ifndef SWITCHES
 #define SWITCHES 2
 #endif
+#ifndef FIRST
+#define FIRST SWITCHES
+#endif
 #ifndef ELECTIONS
 #define ELECTIONS 1
 #endif
 #define FORCES 2
+#ifndef WRITES
 #define WRITES 3
+#endif
 
 #define BIT(r) (1 << (r))
 #define HAS(set, r) (((set) >> (r)) & 1)
@@ -59,6 +70,8 @@ byte fence[SWITCHES], kept;                   /* Tokens, and the generation on t
 byte date[N], fence_date[SWITCHES], kept_date; /* Of the last forced resume. */
 byte heard_of[N], obeyed[SWITCHES], kept_obeyed; /* The branches that a log's resumes heard of, and that of a switch. */
 byte writer = N, accepted;                    /* The leader with a write under way, and who has answered its round. */
+byte size = FIRST, largest[SWITCHES] = FIRST; /* How many switches that leader goes by, and the most that a switch has. */
+byte vouched = BIT(FIRST) - 1;
 
 /* Known only to the checker. */
 byte branch[N], acknowledged[FORCES + 1], active_branches, retired, elections, forces, written;
@@ -70,7 +83,7 @@ inline adopt(r, heard) {
   token[r] = heard;
   leaders = leaders & ~BIT(r);
   if
-  :: writer == r -> writer = N; accepted = 0; too_late = false
+  :: writer == r -> writer = N; accepted = 0; size = FIRST; too_late = false
   :: else
   fi
 }
@@ -178,6 +191,7 @@ inline begin(l) {
   d_step {
     HAS(leaders, l) && written < WRITES;
     accepted = 0;
+    size = FIRST;
     writer = l;
     too_late = HAS(retired, branch[l])
   }
@@ -200,9 +214,16 @@ inline begin(l) {
 #define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]))
 #endif
 
+#ifdef SWITCHES_SHRINK
+#define FITS(s) true
+#else
+#define FITS(s) (largest[s] <= size)
+#endif
+
 inline answer(s) {
   d_step {
-    s < SWITCHES && writer != N && fence[s] <= token[writer] && FOLLOWS_ON(s);
+    s < size && writer != N && fence[s] <= token[writer] && FOLLOWS_ON(s) && HAS(vouched, s) && FITS(s);
+    largest[s] = size;
     obeyed[s] = branch[writer];
     fence[s] = token[writer];
     fence_date[s] = date[writer];
@@ -213,6 +234,16 @@ inline answer(s) {
 #endif
   }
 }
+
+#ifdef THE_ADDED_COUNT_AT_ONCE
+#define LETS_IN(s) true
+#elif defined(HALF_LET_ONE_IN)
+#define LETS_IN(s) (2 * SIZE(accepted & (BIT(s) - 1)) >= s)
+#else
+#define LETS_IN(s) (2 * SIZE(accepted & (BIT(s) - 1)) > s || 2 * SIZE(accepted) >= size)
+#endif
+
+inline vouch(s) { d_step { s < size && writer != N && LETS_IN(s); vouched = vouched | BIT(s) } }
 
 #ifdef NO_ROUND
 #define ENOUGH(l) true
@@ -225,7 +256,7 @@ inline answer(s) {
 #elif defined(HALF_AFTER_FORCING)
 #define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES)
 #else
-#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0))
+#define ENOUGH(l) (2 * SIZE(accepted) >= size + (GENERATION(token[l]) != 0))
 #endif
 #define STORES(f, l, set) (f == l || !HAS(set, f) || FOLLOWS(f, l))
 
@@ -246,7 +277,11 @@ inline commit(l, set) {
     written++;
     retired = (retired | (BIT(branch[l]) - 1) | active_branches) & ~BIT(branch[l]);
     active_branches = active_branches | BIT(branch[l]);
-    writer = N; accepted = 0;
+#ifdef DENY_GROWING
+    /* Not a flaw: the counterexample shows that the added switches come to serve without the first. */
+    assert(HAS(accepted, 0));
+#endif
+    writer = N; accepted = 0; size = FIRST;
 #ifdef DENY_FORCING
     /* Not a flaw: the counterexample shows that a second forced resume can take over from a first. */
     assert(active_branches != 7);
@@ -265,6 +300,10 @@ end:
   :: STEPS(0, 1, 2)
   :: STEPS(1, 0, 2)
   :: STEPS(2, 0, 1)
+#if FIRST < SWITCHES
+  :: d_step { writer != N && accepted == 0 && size < SWITCHES; size++ }
+  :: vouch(1) :: vouch(2)
+#endif
 #ifdef EMPTIED
   :: lose_disk(1) :: give_up(1, 0) :: give_up(1, 2)
 #endif
