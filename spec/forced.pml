@@ -220,13 +220,19 @@ inline begin(l) {
 #define FITS(s) (largest[s] <= size)
 #endif
 
+#define OBEYS(s) (s < size && writer != N && fence[s] <= token[writer] && FOLLOWS_ON(s))
+
+inline obey(s) {
+  largest[s] = (size > largest[s] -> size : largest[s]);
+  obeyed[s] = branch[writer];
+  fence[s] = token[writer];
+  fence_date[s] = date[writer]
+}
+
 inline answer(s) {
   d_step {
-    s < size && writer != N && fence[s] <= token[writer] && FOLLOWS_ON(s) && HAS(vouched, s) && FITS(s);
-    largest[s] = size;
-    obeyed[s] = branch[writer];
-    fence[s] = token[writer];
-    fence_date[s] = date[writer];
+    OBEYS(s) && HAS(vouched, s) && FITS(s);
+    obey(s);
 #ifndef COUNT_BEFORE_KEEPING
     accepted = accepted | (s != 0 || kept == GENERATION(fence[0])) << s
 #else
@@ -243,7 +249,16 @@ inline answer(s) {
 #define LETS_IN(s) (2 * SIZE(accepted & (BIT(s) - 1)) > s || 2 * SIZE(accepted) >= size)
 #endif
 
-inline vouch(s) { d_step { s < size && writer != N && LETS_IN(s); vouched = vouched | BIT(s) } }
+/* The leader's word comes in one command with its token, and the switch stores both in one record. */
+inline vouch(s) {
+  d_step {
+    OBEYS(s) && !HAS(vouched, s) && LETS_IN(s);
+#ifndef VOUCHED_WITHOUT_THE_TOKEN
+    obey(s);
+#endif
+    vouched = vouched | BIT(s)
+  }
+}
 
 #ifdef NO_ROUND
 #define ENOUGH(l) true

@@ -62,7 +62,7 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
 
 // The authority names the cluster, wherever its folder is copied or restored to.
 Result<MemoFile> open_memo_file(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder) {
-  const std::string identity = HELIO_TRY(read_whole_file(authority_file(cluster.credentials()))) + id.name();
+  const std::string identity = HELIO_TRY(first_authority_text(cluster.credentials())) + id.name();
   return MemoFile::open(MemoFile::usual_folder(), identity, data_folder, cluster.find(id)->spare);
 }
 

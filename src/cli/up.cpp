@@ -2,6 +2,7 @@
 #include "cli/fabric_options.h"
 #include "deploy/background.h"
 #include "deploy/core_plan.h"
+#include "deploy/grown_folder.h"
 #include "deploy/new_mark.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
@@ -54,6 +55,10 @@ class Up : public Command {
   }
 
   Result<Cluster> reopen(std::vector<ReservedPort>& ports) const {
+    if (const auto folder = HELIO_TRY(find_cluster_folder(cluster_.path)); !find_supervisor(folder)) {
+      HELIO_TRY(finish_writing_growth(folder));
+      unmark_growth(folder);
+    }
     Cluster cluster = HELIO_TRY(cluster_.load());
     const std::string_view remedy =
         find_supervisor(cluster.folder)

@@ -158,6 +158,28 @@ Result<Boots> restart_switch(const Cluster& cluster, Runtime& runtime, const Boo
   }
 }
 
+// Fails unless all the nodes answer, but for idle spares and what is drained.
+Result<Boots> boots_of_needed(const Cluster& cluster, Runtime& runtime, const std::vector<NodeId>& nodes) {
+  constexpr Duration kTimeToAnswer = 5s;
+  std::vector<NodeId> needed = HELIO_TRY(serving_nodes(cluster));
+  const std::vector<NodeId> off = HELIO_TRY(drained_and_off(cluster));
+  std::erase_if(needed, [&](NodeId id) {
+    return std::ranges::count(nodes, id) == 0 || std::ranges::count(off, id) > 0;
+  });
+  const Result<Answers> found = answers(cluster, runtime, needed, kTimeToAnswer);
+  if (!found) return failed("nothing was restarted, as some nodes are {}", found.error().message);
+  return found->answered;
+}
+
+Result<> ask_to_restart(Runtime& runtime, const std::vector<NodeId>& nodes) {
+  Survey farewell;  // Runs until the requests have left.
+  for (const NodeId id : nodes) {
+    runtime.transport().ask_restart(id);
+    farewell.ask(id, RecordRequest{.events = false});
+  }
+  return runtime.run(farewell, [&] { return farewell.finished(); });
+}
+
 }  // namespace
 
 Boots any_boot(const std::vector<NodeId>& nodes) {
@@ -193,28 +215,33 @@ Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots&
   return ready;
 }
 
-Result<> restart_together(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience,
-                          const std::function<Result<>()>& change_files) {
-  constexpr Duration kTimeToAnswer = 5s;
-  std::vector<NodeId> needed = HELIO_TRY(serving_nodes(cluster));
-  const std::vector<NodeId> off = HELIO_TRY(drained_and_off(cluster));
-  std::erase_if(needed, [&](NodeId id) {
-    return std::ranges::count(nodes, id) == 0 || std::ranges::count(off, id) > 0;
-  });
+Result<> restart_together(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience) {
   const std::unique_ptr<Runtime> old_runtime = HELIO_TRY(Runtime::create(cluster));
-  const Result<Answers> found = answers(cluster, *old_runtime, needed, kTimeToAnswer);
-  if (!found) return failed("nothing was restarted, as some nodes are {}", found.error().message);
-  if (change_files) HELIO_TRY(change_files());
-  Survey farewell;  // Runs until the requests have left.
-  for (const NodeId id : nodes) {
-    old_runtime->transport().ask_restart(id);
-    farewell.ask(id, RecordRequest{.events = false});
+  const Boots boots = HELIO_TRY(boots_of_needed(cluster, *old_runtime, nodes));
+  HELIO_TRY(ask_to_restart(*old_runtime, nodes));
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  HELIO_TRY(await_ready(cluster, *runtime, boots, patience));
+  return {};
+}
+
+Result<> check_all_answer(const Cluster& cluster) {
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  HELIO_TRY(boots_of_needed(cluster, *runtime, all_nodes_of(cluster)));
+  return {};
+}
+
+Result<> restart_into(const Cluster& before, const Cluster& after, Duration patience) {
+  const std::unique_ptr<Runtime> old_runtime = HELIO_TRY(Runtime::create(before));
+  Survey running;
+  for (const NodeId id : all_nodes_of(before)) running.ask(id, RecordRequest{.events = false});
+  HELIO_TRY(old_runtime->run(running, [&] { return running.finished(); }));
+  Boots awaited = any_boot(after.working_nodes());
+  for (auto& [id, boot] : awaited) {
+    if (const auto* record = running.answer<Record>(id)) boot = record->incarnation;
   }
-  HELIO_TRY(old_runtime->run(farewell, [&] { return farewell.finished(); }));
-  Cluster changed = HELIO_TRY(load_cluster(cluster.folder));
-  changed.token = cluster.token;
-  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(changed));
-  HELIO_TRY(await_ready(changed, *runtime, found->answered, patience));
+  HELIO_TRY(ask_to_restart(*old_runtime, all_nodes_of(before)));
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(after));
+  HELIO_TRY(await_ready(after, *runtime, awaited, patience));
   return {};
 }
 

@@ -31,9 +31,13 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, cons
                          const std::function<void(NodeId, Duration took)>& on_back);
 
 // For a change of files after which new processes cannot work with old ones. Changes nothing unless all the
-// nodes answer, but for idle spares and what is drained. Then calls `change_files`, restarts them at once,
-// and returns when they are ready.
-Result<> restart_together(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience,
-                          const std::function<Result<>()>& change_files = nullptr);
+// nodes answer, but for idle spares and what is drained. Then restarts them at once, and returns when they
+// are ready.
+Result<> restart_together(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience);
+
+// Its first step, for all nodes.
+Result<> check_all_answer(const Cluster& cluster);
+// Restarts at once whatever still runs as `before` describes it, and returns when `after` is ready.
+Result<> restart_into(const Cluster& before, const Cluster& after, Duration patience);
 
 }  // namespace heliostat

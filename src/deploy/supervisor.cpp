@@ -18,6 +18,7 @@
 #include "runtime/system/clock.h"
 #include "runtime/system/event_loop.h"
 #include "runtime/system/log.h"
+#include "runtime/system/sockets.h"
 
 namespace heliostat {
 namespace {
@@ -112,6 +113,7 @@ class Supervisor {
     flush_log();
     std::vector<int> kept = options_.kept_descriptors;
     kept.push_back(lock_.get());
+    for (const ReservedPort& port : ports_) kept.push_back(port.holder.get());
     if (const Result<> became = become_program(options_.arguments, kept); !became)
       say(became.error().message);
   }
@@ -200,8 +202,20 @@ class Supervisor {
       const Member* member = reloaded->find(id);
       if (member != nullptr && member->address != cluster_.find(id)->address) pool_.stop(id);
     }
+    if (!options_.host) reserve_ports_of_new_members(*reloaded);
     cluster_ = *std::move(reloaded);
     follow_cluster_file();
+  }
+
+  // As `up` does for the first ones, so that no outgoing connection is given the port of a node that
+  // restarts.
+  void reserve_ports_of_new_members(const Roster& roster) {
+    for (const Member& member : roster.members) {
+      if (cluster_.find(member.id) != nullptr) continue;
+      for (const std::uint16_t port : {member.address.port, member.http_port}) {
+        if (auto reserved = reserve_port({member.address.host, port})) ports_.push_back(*std::move(reserved));
+      }
+    }
   }
 
   void bury() {
@@ -281,6 +295,7 @@ class Supervisor {
   EventLoop loop_;
   NodePool pool_;
   std::map<NodeId, Slot> slots_;
+  std::vector<ReservedPort> ports_;
   bool changed_ = false;      // Since nodes.json was written.
   bool started_one_ = false;  // In this turn.
   Time release_asked_at_;

@@ -140,6 +140,30 @@ TEST_F(State, ALargerFabricMayLeadOnlyOnceItHasBeenApplied) {
   EXPECT_EQ(grown.wiring().circuits(), state_.wiring().circuits());
 }
 
+TEST_F(State, ASnapshotOpensWithMoreSpinesAndKnowsWhichWereAdded) {
+  ASSERT_TRUE(state_.apply(Token(1), AdmitEntry{state_.facts().shape, SpineId(2), Incarnation(1)}));
+  stage(1, {change(2, 0, 1)});
+  Fabric larger = fabric_;
+  const SpineId added(larger.spine_count());
+  ++larger.demand_aware.spines;
+  CommittedState grown(larger);
+  ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, grown));
+  EXPECT_FALSE(grown.check_growth());
+  EXPECT_TRUE(restore_snapshot(encode_snapshot(grown), {}, state_));  // The mistake can be undone.
+  ASSERT_TRUE(grown.apply(
+      Token(1),
+      FabricEntry{.request = RequestId(1), .tors = 8, .growths = {{8, "", larger.demand_aware.spines}}}));
+  ASSERT_TRUE(grown.apply(Token(1), AdmitEntry{grown.facts().shape, added, Incarnation(1)}));
+
+  CommittedState reopened(larger);
+  ASSERT_TRUE(restore_snapshot(encode_snapshot(grown), {}, reopened));
+  EXPECT_TRUE(reopened.check_growth());
+  EXPECT_EQ(reopened.wiring().circuits(), state_.wiring().circuits());
+  EXPECT_TRUE(reopened.was_added(added));
+  EXPECT_FALSE(reopened.was_added(SpineId(2)));
+  EXPECT_FALSE(restore_snapshot(encode_snapshot(grown), {}, state_));
+}
+
 TEST_F(State, KeepsWhatAWaitingStepCountsOnAcrossSnapshotsUntilAnotherSchedule) {
   const auto reopen = [&] {
     const std::string snapshot = encode_snapshot(state_);

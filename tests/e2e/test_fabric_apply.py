@@ -87,7 +87,7 @@ def test_absent_tors_change_only_as_the_drains_have(heliostat, start, tmp_path):
 
 
 def test_no_edit_is_advised_for_a_key_that_needs_other_processes(heliostat, rig, tmp_path):
-    for text in [SMALL_FABRIC + "[packet]\ngbps = 400\n", SMALL_FABRIC.replace("spines = 2", "spines = 3")]:
+    for text in [SMALL_FABRIC + "[packet]\ngbps = 400\n", SMALL_FABRIC.replace("spines = 3", "spines = 4")]:
         (tmp_path / "next.toml").write_text(text)
         error = heliostat("fabric", "apply", "next.toml", status=2).stderr
         assert "make a new cluster" in error and "edit fabric.toml" not in error

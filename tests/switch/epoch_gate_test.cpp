@@ -140,6 +140,23 @@ TEST(EpochGate, WritesTheRecordOfAnEarlierReleaseAgainSoThatItsCopiesCanBeTold) 
   EXPECT_FALSE(next.take_bytes_to_keep());
 }
 
+TEST(EpochGate, CountsForMoreSpinesOnceThatIsStoredAndNeverAgainForFewer) {
+  const SwitchCommand command{.token = Token(1), .origin = {LogId(1)}};
+  EpochGate first(kBoot, {}, 2);
+  first.judge(command);
+  EpochGate grown(kBoot, {first.take_bytes_to_keep().value()}, 6);
+  grown.judge(command);
+  EXPECT_FALSE(grown.remembers());
+  const std::string bytes = grown.take_bytes_to_keep().value();
+  grown.kept(bytes);
+  EXPECT_TRUE(grown.remembers());
+
+  EpochGate gone_back(kBoot, {bytes}, 2);
+  gone_back.judge({.token = Token(2), .origin = {LogId(1), 1}});
+  gone_back.kept(gone_back.take_bytes_to_keep().value());
+  EXPECT_FALSE(gone_back.remembers());
+}
+
 TEST(EpochGate, ACopiedRecordIsBlankAndStillFences) {
   EpochGate first(kBoot);
   first.judge({.token = Token(2), .origin = {LogId(1)}, .vouched = kBoot});

@@ -23,7 +23,7 @@ SwitchAgent::SwitchAgent(const Site& site, SpineId spine, const Boot& boot, Swit
       drivers_(std::move(drivers)),
       mover_(site, spine, drivers_, sessions_),
       sessions_(site, boot.incarnation, mover_),
-      gate_(boot.incarnation, boot.kept[KeptPart::kGeneration]),
+      gate_(boot.incarnation, boot.kept[KeptPart::kGeneration], site.fabric.demand_aware.spines),
       events_(kCommandsKept) {
   for (const DeviceId device : site.cabling.devices(spine)) devices_.push_back({device});
 }

@@ -18,7 +18,8 @@ class EpochGate {
     kNothing,  // A heartbeat or a repeat, meant for another boot, or beyond a gap.
   };
 
-  explicit EpochGate(Incarnation boot, const KeptRecord& record = {});
+  // `spines` is how many demand-aware ones the fabric has.
+  explicit EpochGate(Incarnation boot, const KeptRecord& record = {}, std::uint64_t spines = 0);
 
   Verdict judge(const SwitchCommand& command);
   // It follows no new resume that one of these replicas' keys has forced.
@@ -33,8 +34,12 @@ class EpochGate {
 
   [[nodiscard]] Token token() const { return token_; }
   [[nodiscard]] Origin origin() const { return origin_; }
-  // Whether the next boot would know the token's generation.
-  [[nodiscard]] bool remembers() const { return generation_of(durable_) == generation_of(token_); }
+  // Whether the next boot would know the token's generation, and that the fabric has grown. Never true with
+  // fewer spines than it has served among, as the switches that were added may be serving another leader.
+  [[nodiscard]] bool remembers() const {
+    return generation_of(durable_) == generation_of(token_) &&
+           (durable_spines_ == 0 || durable_spines_ == spines_);
+  }
   [[nodiscard]] std::uint64_t round() const { return round_; }
   [[nodiscard]] EpochStamp applied() const { return applied_; }
   [[nodiscard]] Branch applied_on() const { return applied_on_; }
@@ -50,6 +55,9 @@ class EpochGate {
   Origin origin_;
   ReplicaSet revoked_;
   Token durable_;
+  std::uint64_t spines_;
+  std::uint64_t most_spines_ = 0;     // Among which it has obeyed a leader, or 0.
+  std::uint64_t durable_spines_ = 0;  // The same, on its disk.
   bool blank_ = true;
   bool to_keep_ = false;
   std::uint64_t round_ = 0;

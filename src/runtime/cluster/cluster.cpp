@@ -262,6 +262,11 @@ Result<fs::path> find_cluster_folder(const fs::path& path) {
 Result<Cluster> load_cluster(const fs::path& path) {
   Cluster cluster;
   cluster.folder = HELIO_TRY(find_cluster_folder(path));
+  if (is_taken(cluster.folder / Cluster::kGrowthFolderName / Cluster::kFileName)) {
+    return failed(
+        "{}: a growth has not finished writing its files. If it was interrupted, repeat its command",
+        cluster.folder.string());
+  }
   const TomlFile file = HELIO_TRY(TomlFile::load(file_of(path)));
   const TomlValue root = file.root();
   read_roster(root, cluster);

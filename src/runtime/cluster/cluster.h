@@ -57,6 +57,8 @@ struct Cluster : Roster {
   static constexpr std::string_view kFabricFileName = "fabric.toml";
   // An empty file that lets empty replicas found a log. It goes, or is filled, once there is one.
   static constexpr std::string_view kNewMarkName = "new-cluster";
+  // Holds the files of a growth until they are in place. See deploy/grown_folder.h.
+  static constexpr std::string_view kGrowthFolderName = ".growth";
 
   std::filesystem::path folder;  // Absolute.
   std::shared_ptr<const Site> site;

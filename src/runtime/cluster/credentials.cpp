@@ -100,6 +100,28 @@ Result<> issue(const fs::path& path, const std::string& name, std::vector<Extens
   return write_pem(path, identity, true, series);
 }
 
+Result<Identity> make_authority(const std::string& name) {
+  Identity authority;
+  if (describe(authority, name) && sign(authority, authority,
+                                        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                         {NID_key_usage, "critical,keyCertSign"},
+                                         {NID_subject_key_identifier, "hash"},
+                                         {NID_netscape_comment, "Made by Heliostat 0.6.0 or later"}}))
+    return authority;
+  return failed("cannot make a certificate authority: {}", take_openssl_error());
+}
+
+Result<> issue_to_members(const fs::path& credentials, std::span<const Member> members,
+                          const Identity& authority) {
+  for (const Member& member : members) {
+    HELIO_TRY(issue(identity_file(credentials, member.id), member.id.name(),
+                    {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                     {NID_subject_alt_name, host_names(member.address.host)}},
+                    authority, member.id.role == Role::kController));
+  }
+  return {};
+}
+
 Owned<X509, X509_free> read_authority(const fs::path& credentials) {
   const std::string text = read_whole_file(authority_file(credentials)).value_or("");
   const Owned<BIO, BIO_free> source(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
@@ -125,6 +147,12 @@ Result<ClusterId> cluster_id(const fs::path& credentials) {
   const ClusterId id(XXH3_64bits(bytes, static_cast<std::size_t>(size)) | 1);
   OPENSSL_free(bytes);
   return id;
+}
+
+Result<std::string> first_authority_text(const fs::path& credentials) {
+  constexpr std::string_view kBegin = "-----BEGIN ";
+  const std::string text = HELIO_TRY(read_whole_file(authority_file(credentials)));
+  return text.substr(0, text.find(kBegin, text.find(kBegin) + 1));
 }
 
 bool made_after_0_5(const fs::path& credentials) {
@@ -170,27 +198,32 @@ std::vector<fs::path> credential_files(const fs::path& credentials, std::span<co
 
 Result<> issue_credentials(const fs::path& credentials, std::span<const Member> members) {
   HELIO_TRY(make_private_folder(credentials));
-  const Identity authority;
-  if (!describe(authority, "Heliostat cluster authority") ||
-      !sign(authority, authority,
-            {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-             {NID_key_usage, "critical,keyCertSign"},
-             {NID_subject_key_identifier, "hash"},
-             {NID_netscape_comment, "Made by Heliostat 0.6.0 or later"}})) {
-    return failed("cannot make a certificate authority: {}", take_openssl_error());
-  }
+  const Identity authority = HELIO_TRY(make_authority("Heliostat cluster authority"));
   HELIO_TRY(write_pem(authority_file(credentials), authority, false));
   for (const Credential kind : kFolderCredentials) {
     HELIO_TRY(issue(identity_file(credentials, kind), std::string(name_of(kind)),
                     {{NID_ext_key_usage, "clientAuth"}}, authority));
   }
-  for (const Member& member : members) {
-    HELIO_TRY(issue(identity_file(credentials, member.id), member.id.name(),
-                    {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                     {NID_subject_alt_name, host_names(member.address.host)}},
-                    authority, member.id.role == Role::kController));
-  }
+  HELIO_TRY(issue_to_members(credentials, members, authority));
   HELIO_TRY(issue_tokens(credentials));
+  return sync_path(credentials);
+}
+
+Result<> issue_further_credentials(const fs::path& credentials, std::span<const Member> members) {
+  // A certificate finds its authority by name, so each has its own.
+  const std::string listed = HELIO_TRY(read_whole_file(authority_file(credentials)));
+  const Identity authority = HELIO_TRY(make_authority(
+      fmt::format("Heliostat growth authority {:016x}", XXH3_64bits(listed.data(), listed.size()))));
+  const Owned<BIO, BIO_free> pem(BIO_new(BIO_s_mem()));
+  if (!pem || PEM_write_bio_X509(pem.get(), authority.certificate.get()) != 1)
+    return failed("cannot write a certificate authority: {}", take_openssl_error());
+  char* text = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(pem.get(), &text));
+  HELIO_TRY(edit_whole_file(authority_file(credentials), [&](const std::string& earlier) {
+    return earlier + (earlier.ends_with('\n') ? "" : "\n") + std::string(text, size);
+  }));
+  for (const Member& member : members) unlink(identity_file(credentials, member.id).c_str());
+  HELIO_TRY(issue_to_members(credentials, members, authority));
   return sync_path(credentials);
 }
 

@@ -291,7 +291,7 @@ Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
   static std::mutex parsing;  // It can take 40 times the body's size in memory.
   const std::scoped_lock one_at_a_time(parsing);
   const NextFabric file = HELIO_TRY(parse_next_fabric(request.body, "body", cluster.site->fabric));
-  ApplyFabric body = HELIO_TRY(fabric_request(cluster, file));
+  ApplyFabric body = HELIO_TRY(request_for_log_alone(cluster, file));
   body.cancels_growths = HELIO_TRY(flag(request, "cancel_growth"));
   return body;
 }

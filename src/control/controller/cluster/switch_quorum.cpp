@@ -28,7 +28,8 @@ void SwitchQuorum::take(Time now, SpineId spine, const SwitchStatus& status) {
     inquiry_.reset();
     doubted_at_ = ask_at_ = now;
   }
-  answer = {status.token, status.round, now, status.origin, status.remembers, blank, answer.vouched};
+  answer = {status.token, status.round,   now,         status.origin, status.remembers,
+            blank,        answer.vouched, answer.added};
 }
 
 std::size_t SwitchQuorum::witnesses_needed() const {
@@ -65,13 +66,21 @@ void SwitchQuorum::vouch(Time now, Raft& raft, const CommittedState& state) {
   const bool unopposed = outranked_by() == Token();
   // A later generation needs more than half of the switches, and keeps a member unless it gives up the
   // whole log.
-  const bool stands = witnesses >= witnesses_needed() || (unopposed && 2 * count(obeys) > answers_.size() &&
-                                                          raft.confirmed_by_all(inquiry_->ticket));
+  const bool witnessed = witnesses >= witnesses_needed();
+  const bool all_follow =
+      unopposed && 2 * count(obeys) > answers_.size() && raft.confirmed_by_all(inquiry_->ticket);
+  std::size_t before = 0;
+  std::size_t accepting_before = 0;
   for (auto& [spine, answer] : answers_) {
+    answer.added = state.was_added(spine);
     const bool is_new = unopposed && state.spine(spine).boot == Incarnation();
-    if (!answer.in_doubt() || !(stands || is_new)) continue;
-    answer.vouched = answer.blank;
-    ask_at_ = now;
+    const bool may_count = witnessed || (answer.added ? 2 * accepting_before > before : all_follow || is_new);
+    if (answer.in_doubt() && may_count) {
+      answer.vouched = answer.blank;
+      ask_at_ = now;
+    }
+    ++before;
+    accepting_before += obeys(answer) && accepts(answer) ? 1 : 0;
   }
 }
 
@@ -224,7 +233,9 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
   const auto any = [&](const auto& test) { return std::ranges::any_of(answers_ | std::views::values, test); };
   std::string_view remedy = "Start or reconnect the others";
   if (any([](const Answer& answer) { return !answer.remembers; }))
-    remedy = "Start or reconnect the others, and see that each can write to its data folder";
+    remedy =
+        "Start or reconnect the others, and see that each can write to its data folder, and has not gone "
+        "back to a fabric file with fewer spines";
   if (lacks_only_currency(accepting)) {
     remedy =
         "These replicas have all restarted, and may have missed a forced resume meanwhile. Start or "
@@ -238,6 +249,14 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
         "and does not count "
         "yet. Start or reconnect the other switches and every replica. If that cannot be done, and no "
         "resume was forced without these replicas, run `heliostat replica force-resume` with no numbers";
+  }
+  if (any([](const Answer& answer) { return answer.added && answer.in_doubt(); })) {
+    remedy =
+        "A switch that a growth has added counts only once more than half of those before it accept the "
+        "leader. "
+        "Start or reconnect those, with the new files. If that cannot be done, and no resume was forced "
+        "without "
+        "these replicas, run `heliostat replica force-resume` with no numbers";
   }
   if (outranked_by() != Token()) {
     remedy =

@@ -25,6 +25,10 @@ namespace heliostat {
 // A blank switch may have forgotten a later generation, so it counts only once the leader has vouched for it
 // (spec/vouching.pml). One that was rolled back with its whole disk cannot tell, so any other process that
 // has heard of the later generation stops this leader too (spec/returning.pml).
+//
+// A switch that a growth adds is blank too, and replicas that were given up may still go by the switches
+// before it. So it is vouched for only once more than half of those accept this leader. The quorum thus grows
+// by one switch at a time, and those of any two sizes share a switch (spec/forced.pml).
 class SwitchQuorum {
  public:
   struct Round {
@@ -77,6 +81,7 @@ class SwitchQuorum {
     bool remembers = true;
     Incarnation blank;    // Its boot, while it says that it is blank.
     Incarnation vouched;  // The last boot for which this leader has vouched.
+    bool added = false;   // By a growth.
 
     [[nodiscard]] bool in_doubt() const { return blank != Incarnation() && blank != vouched; }
   };

@@ -16,10 +16,13 @@ OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& req
 // The sizes that the log is ready for, beyond the present one.
 std::vector<Growth> growths_ahead(const CommittedFacts& facts);
 
+// Such as "24 ToRs". It names the spines too if they are more than the fabric has.
+std::string size_in_words(const Growth& growth, const Fabric& present);
+
 // Of a backup's growths that the log lacks. `drains` are those after the restore.
 struct RestoredGrowths {
   std::vector<Growth> added;
-  std::vector<std::uint64_t> left_out;  // Sizes that the drains do not fit, or that are too many.
+  std::vector<Growth> left_out;  // Those that the drains do not fit, or that are too many.
 };
 RestoredGrowths restore_growths(const Site& site, PathCounts& counts, const CommittedFacts& facts,
                                 const DrainSet& drains, const std::vector<Growth>& saved);

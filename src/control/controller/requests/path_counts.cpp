@@ -2,6 +2,7 @@
 
 #include "fabric/absent_tors.h"
 #include "fabric/fabric_file.h"
+#include "fabric/growth.h"
 
 namespace heliostat {
 namespace {
@@ -14,11 +15,11 @@ Result<std::unique_ptr<const Site>> grown_site(const Site& site, const Growth& g
   fabric.statics.matchings.clear();
   fabric.rotors.matchings.clear();
   if (!growth.fabric_file.empty()) fabric = HELIO_TRY(parse_fabric(growth.fabric_file, "the fabric"));
-  if (fabric.tors != growth.tors || fabric.spine_count() != site.fabric.spine_count())
+  if (fabric.tors != growth.tors || fabric.statics.spines != site.fabric.statics.spines ||
+      fabric.rotors.spines != site.fabric.rotors.spines)
     return bad_input("its matchings are for another fabric than its settings");
-  Layout layout = site.layout;
-  layout.tors = fabric.tors;
-  return std::make_unique<const Site>(std::move(fabric), layout);
+  return std::make_unique<const Site>(without_cabling(std::move(fabric), site.fabric.demand_aware.spines),
+                                      grown_layout(site.layout, site.real_tors, growth.tors));
 }
 
 }  // namespace

@@ -426,13 +426,13 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
   RestoredGrowths growths = restore_growths(site, counts, state.facts(), orders.drains, backup.growths);
   if (earlier)
     plan.note("the log is ready again to grow to", growths.added,
-              [](const Growth& each) { return fmt::format("{} ToRs", each.tors); });
+              [&](const Growth& each) { return size_in_words(each, site.fabric); });
   plan.entry.growths = std::move(growths.added);
-  for (const std::uint64_t tors : growths.left_out) {
+  for (const Growth& growth : growths.left_out) {
     plan.notes.push_back(
-        fmt::format("the log is NOT ready for {} ToRs, as the backup's was: `heliostat fabric apply` under a "
+        fmt::format("the log is NOT ready for {}, as the backup's was: `heliostat fabric apply` under a "
                     "new request id says why",
-                    tors));
+                    size_in_words(growth, site.fabric)));
   }
   if (present.paused && !backup.paused) plan.notes.emplace_back("planning is resumed");
   if (backup.running != RequestId()) plan.notes.emplace_back(kLacksSteps);

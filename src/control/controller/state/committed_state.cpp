@@ -77,6 +77,8 @@ Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
   HELIO_TRY(check_shape("log", entry.shape, facts_.shape));
   HELIO_TRY(check_spine(entry.spine));
   facts_.tors_admitted = entry.shape.tors;
+  lasting_.spines_admitted = entry.shape.spines;
+  if (lasting_.first_spines == 0) lasting_.first_spines = entry.shape.spines;
   next_epoch(term);
   stamp(entry.spine, term);
   SpineState& spine = facts_.spines[entry.spine.value - facts_.shape.first_spine];
@@ -144,7 +146,9 @@ Result<> CommittedState::take(Token term, const ClearHaltEntry& entry) {
   facts_.epoch = std::max(facts_.epoch, entry.above);
   facts_.term_starts.clear();
   next_epoch(term);
-  for (const SpineId spine : wiring_.spines()) stamp(spine, term);
+  // A replica that replays this after a growth must come to the same state as one that applied it before.
+  const std::uint64_t spines = lasting_.spines_admitted != 0 ? lasting_.spines_admitted : facts_.shape.spines;
+  for (const SpineId spine : wiring_.spines() | std::views::take(spines)) stamp(spine, term);
   return {};
 }
 
@@ -282,11 +286,16 @@ void CommittedState::stamp(SpineId id, Token term) {
 
 Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> circuits,
                                  CommittedTail tail) {
-  // A replica that was started with too many ToRs by mistake may have written it.
-  if (facts.tors_admitted != 0) facts.shape.tors = facts.tors_admitted;
-  HELIO_TRY(check_shape("log", facts.shape, facts_.shape));
-  if (facts.shape.tors != fabric_.tors) facts.tors_admitted = facts.shape.tors;
   if (facts.spines.size() != facts.shape.spines) return failed("the stored state does not cover every spine");
+  // A replica that was started with too large a fabric by mistake may have written it.
+  LastingFacts& lasting = tail.lasting;
+  if (facts.tors_admitted != 0) facts.shape.tors = facts.tors_admitted;
+  if (lasting.spines_admitted != 0) facts.shape.spines = lasting.spines_admitted;
+  HELIO_TRY(check_shape("log", facts.shape, facts_.shape));
+  if (facts.shape != facts_.shape) facts.tors_admitted = facts.shape.tors;
+  if (facts.tors_admitted != 0 && lasting.spines_admitted == 0)
+    lasting.first_spines = lasting.spines_admitted = facts.shape.spines;
+  facts.spines.resize(facts_.shape.spines);
   fabric_ = HELIO_TRY(with_settings(file_, facts.settings));
   facts.shape = facts_.shape;
   facts_ = std::move(facts);
@@ -358,8 +367,8 @@ bool CommittedState::contains(EpochStamp stamp) const {
 }
 
 Result<> check_shape(std::string_view what, const FabricShape& stored, const FabricShape& ours) {
-  // A fabric may grow: the ToRs that it had keep their numbers.
-  if (stored.tors <= ours.tors && stored.first_spine == ours.first_spine && stored.spines == ours.spines)
+  // A fabric may grow: the ToRs and spines that it had keep their numbers.
+  if (stored.tors <= ours.tors && stored.first_spine == ours.first_spine && stored.spines <= ours.spines)
     return {};
   return bad_input(
       "the {} is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} from "
@@ -368,13 +377,33 @@ Result<> check_shape(std::string_view what, const FabricShape& stored, const Fab
 }
 
 Result<> CommittedState::check_growth() const {
-  const std::uint64_t tors = fabric_.tors;
-  if (facts_.tors_admitted == 0 || tors == facts_.tors_admitted || tors == facts_.tors_applied) return {};
-  if (tors > facts_.tors_admitted && std::ranges::count(facts_.growths, tors, &Growth::tors) > 0) return {};
+  const std::uint64_t tors = facts_.shape.tors;
+  const std::uint64_t spines = facts_.shape.spines;
+  const std::uint64_t tors_admitted = facts_.tors_admitted;
+  const std::uint64_t spines_admitted = lasting_.spines_admitted;
+  if (tors_admitted == 0 || (tors == tors_admitted && spines == spines_admitted)) return {};
+  for (const Growth& growth : acknowledged_growths(facts_)) {
+    if (growth.tors == tors && growth.spines_or(spines_admitted) == spines) return {};
+  }
+  if (spines == spines_admitted) {
+    return bad_input(
+        "the log is for {0} ToRs, but the fabric has {1}. To grow, start with {0} and use `heliostat fabric "
+        "apply`",
+        tors_admitted, tors);
+  }
   return bad_input(
-      "the log is for {} ToRs, but the fabric has {}. To grow, start with {} and use `heliostat fabric "
-      "apply`",
-      facts_.tors_admitted, tors, facts_.tors_admitted);
+      "the log is for {} ToRs and {} demand-aware spines, but the fabric has {} and {}. To grow, start with "
+      "the "
+      "earlier files and use `heliostat cluster grow`",
+      tors_admitted, spines_admitted, tors, spines);
+}
+
+std::vector<Growth> acknowledged_growths(const CommittedFacts& facts) {
+  std::vector<Growth> growths = facts.growths;
+  // Earlier formats have only the size, of only the last.
+  if (std::ranges::count(growths, facts.tors_applied, &Growth::tors) == 0)
+    growths.push_back({facts.tors_applied});
+  return growths;
 }
 
 Result<> CommittedState::check_spine(SpineId id) const {

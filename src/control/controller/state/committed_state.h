@@ -185,6 +185,10 @@ class CommittedState {
   [[nodiscard]] Result<> check_growth() const;
   // Whether the log holds this epoch from this term, or is too new to tell.
   [[nodiscard]] bool contains(EpochStamp stamp) const;
+  // Whether a growth has added this demand-aware spine.
+  [[nodiscard]] bool was_added(SpineId id) const {
+    return lasting_.first_spines != 0 && id.value - facts_.shape.first_spine >= lasting_.first_spines;
+  }
   [[nodiscard]] bool steers(SpineId id) const {
     return id.value - facts_.shape.first_spine < facts_.shape.spines;
   }
@@ -269,6 +273,9 @@ class CommittedState {
 };
 
 Result<> check_shape(std::string_view what, const FabricShape& stored, const FabricShape& ours);
+
+// With those that the cluster has reached since.
+std::vector<Growth> acknowledged_growths(const CommittedFacts& facts);
 
 // Fails, and so stops a replica, if this program cannot read a log of that version.
 Result<> check_log_version(ClusterVersion version);

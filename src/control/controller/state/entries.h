@@ -125,7 +125,12 @@ struct CredentialEntry {
 // A larger size with which the cluster may be restarted.
 struct Growth {
   std::uint64_t tors = 0;
-  std::string fabric_file;  // Only if it has matchings of its own, or adds absent ToRs.
+  std::string fabric_file;          // Only if it has matchings of its own, or adds absent ToRs.
+  Since<11, std::uint64_t> spines;  // The demand-aware ones. 0 stands for as many as the log has.
+
+  [[nodiscard]] std::uint64_t spines_or(std::uint64_t present) const {
+    return *spines != 0 ? *spines : present;
+  }
 };
 
 // The drains and live settings of a backup.

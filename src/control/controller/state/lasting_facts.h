@@ -13,6 +13,9 @@ struct LastingFacts {
   // The last request about each name: the issue or rotation behind a listed token, or else the revocation.
   std::vector<StoredRequest> token_records;
   std::vector<ClusterId> former_clusters;  // From which the log was cloned or adopted.
+  // How many demand-aware spines the first AdmitEntry and the last one had, or 0.
+  std::uint64_t first_spines = 0;
+  std::uint64_t spines_admitted = 0;
 
   // `record` is of a schedule, a cancel, a rollback or a restore.
   void schedule_began(const StoredRequest& record, bool last_has_begun);

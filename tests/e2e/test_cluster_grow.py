@@ -1,0 +1,130 @@
+"""`cluster grow` on several machines."""
+
+import json
+import tomllib
+
+import pytest
+from growth_support import ask_for_everything, files_in, larger, what_was_asked
+from live_support import SMALL_FABRIC, pids
+from machines_support import Machines
+
+pytestmark = pytest.mark.cores(4)
+
+
+def list_more(machines, count):
+    network = machines.hosts[0].rpartition(".")[0]
+    more = [f"{network}.{100 + number}" for number in range(count)]
+    (machines.root / "more").write_text("\n".join(more))
+    return more
+
+
+def places(machines):
+    return {node["name"]: node for node in tomllib.loads((machines.folder / "cluster.toml").read_text())["nodes"]}
+
+
+def restart_with_new_shares(machines, more):
+    machines.hosts += more
+    machines.copy_shares()
+    machines.stop(rebooted=False)
+    machines.start()
+    machines.heliostat("cluster", "wait")
+
+
+@pytest.fixture
+def make(heliostat, binary, tmp_path):
+    made = []
+
+    def start(fabric=SMALL_FABRIC, *options):
+        made.append(Machines(heliostat, binary, tmp_path, fabric=fabric, options=options))
+        made[0].start()
+        heliostat("cluster", "wait")
+        return made[0]
+
+    yield start
+    for machines in made:
+        machines.stop()
+
+
+def test_spines_go_to_new_machines_and_all_that_was_asked_for_stays(heliostat, make, tmp_path):
+    fabric = SMALL_FABRIC + "[packet]\ngbps = 100\n"
+    machines = make(fabric, "--gateways", 2)
+    ask_for_everything(heliostat, tmp_path)
+    asked, before = what_was_asked(heliostat), places(machines)
+    heliostat("backup", "earlier.backup")
+    more = list_more(machines, 2)
+    file = larger(tmp_path, fabric, tors=20, spines=4)
+    assert "cluster grow" in heliostat("fabric", "apply", file, status=2).stderr
+
+    grow = ("cluster", "grow", file, "--hosts", "more")
+    assert "stop the whole cluster" in heliostat(*grow).stdout
+    written = files_in(machines.folder)
+    assert "stop the whole cluster" in heliostat(*grow).stdout and files_in(machines.folder) == written
+    assert "has grown" in heliostat("fabric", "apply", "f.toml", status=2).stderr
+    after = places(machines)
+    assert {after["switch:8"]["host"], after["switch:9"]["host"]} == set(more)
+    assert all(after[name] == before[name] for name in set(before) - {"switch:8", "switch:9"})
+    assert not (machines.folder / "machines" / more[0] / "credentials" / "operator.pem").exists()
+
+    restart_with_new_shares(machines, more)
+    now = what_was_asked(heliostat)
+    assert now.pop("history")[:-2] == asked.pop("history") and now == asked
+    assert "nothing was changed" in heliostat(*grow).stdout
+    heliostat("schedule", "pin", 9, 4, 19, "--token-file", "ana.token")
+    heliostat("status", "--token-file", "gone.token", "--cluster", machines.share(more[0]), status=1)
+    heliostat("restore", "earlier.backup", "--undo-later")
+    assert what_was_asked(heliostat)["pins"] == asked["pins"]
+
+
+def test_the_replicas_still_vouch_for_their_disks(heliostat, make, tmp_path):
+    """Their notes in memory are named after the cluster's authority, so two of three can go on after a growth."""
+    machines = make()
+    heliostat("cluster", "grow", larger(tmp_path, spines=3))
+    machines.copy_shares()
+    machines.stop(rebooted=False)
+    absent = next(host for host in (machines.host_of(f"controller:{number}") for number in range(3))
+                  if host not in {machines.host_of(f"switch:{spine}") for spine in (6, 7)})
+    machines.start(*(host for host in machines.hosts if host != absent))
+    machines.serving()
+
+
+def test_each_new_box_gets_its_own_machine(heliostat, make, tmp_path):
+    fabric = SMALL_FABRIC.replace("tors = 16", "tors = 5")
+    machines = make(fabric, "--control-only", "--tor-hosts", 5, "--gateways", 2)
+    more = list_more(machines, 2)
+    heliostat("cluster", "grow", larger(tmp_path, tors=7), "--hosts", "more")
+    restart_with_new_shares(machines, more)
+    assert [set(pids(machines.data(host))) for host in more] == [{"tor:5"}, {"tor:6"}]
+    heliostat("schedule", "pin", 6, 5, 6)
+
+
+def test_a_growth_can_be_called_off_until_the_restart(heliostat, make, tmp_path):
+    machines = make()
+    heliostat("cluster", "grow", larger(tmp_path, spines=4))
+    for name in ["fabric.toml", "cluster.toml"]:
+        (machines.folder / f"{name}.before").replace(machines.folder / name)
+    heliostat("cluster", "split")
+    heliostat("fabric", "apply", "f.toml", "--cancel-growth")
+    heliostat("cluster", "grow", larger(tmp_path, spines=3))
+    restart_with_new_shares(machines, [])
+    assert len(json.loads(heliostat("schedule", "show", "--json").stdout)["spines"]) == 3
+
+
+def test_bad_input_changes_nothing(heliostat, make, tmp_path):
+    machines = make()
+    before, history = files_in(machines.folder), what_was_asked(heliostat)["history"]
+
+    def refusal(file, *options):
+        return heliostat("cluster", "grow", file, *options, status=2).stderr
+
+    list_more(machines, 3)
+    assert "adds no process for" in refusal(larger(tmp_path, spines=3), "--hosts", "more")
+    (tmp_path / "far").write_text("192.0.2.1\n")
+    assert "could not reach" in refusal("larger.toml", "--hosts", "far")
+    (tmp_path / "devices").write_text('version = 1\n[[device]]\nspine = 9\naddress = "127.0.0.1:1"\n')
+    assert "devices:3" in refusal("larger.toml", "--devices-file", "devices")
+    assert "no tors.toml" in refusal("larger.toml", "--tors-file", "devices")
+    assert "this is the share of" in refusal("larger.toml", "--cluster", machines.share(machines.host_of("controller:0")))
+    assert "tors from 16 to 12" in refusal(larger(tmp_path, tors=12, spines=3))
+    assert "static.spines from 3 to 4" in refusal(larger(tmp_path, SMALL_FABRIC.replace("spines = 3", "spines = 4", 1)))
+    assert "control.lease_ms" in refusal(larger(tmp_path, SMALL_FABRIC + "lease_ms = 2000\n", spines=3))
+    assert files_in(machines.folder) == before and what_was_asked(heliostat)["history"] == history
