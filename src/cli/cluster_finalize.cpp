@@ -34,20 +34,22 @@ class ClusterFinalize final : public OperatorCommand {
     if (leader->log_version == newest_version())
       return present({}, fmt::format("The cluster is already at version {}.", newest_version()));
 
-    std::vector<std::string> holding_back;
+    std::vector<std::string> old;
+    std::vector<std::string> silent;
     std::vector<std::string> left_behind;
     const std::set<NodeId> needed = needed_nodes(cluster, *leader);
     for (const NodeId node : all_nodes_of(cluster)) {
       const auto found = releases.find(node);
       if (found != releases.end() && found->second.newest == newest_version()) continue;
-      const std::string state = found == releases.end() ? "does not answer" : "runs " + found->second.name;
-      if (needed.contains(node)) holding_back.push_back(fmt::format("{} {}", node.name(), state));
-      if (!needed.contains(node)) left_behind.push_back(node.name());
+      if (!needed.contains(node)) {
+        left_behind.push_back(node.name());
+      } else if (found == releases.end()) {
+        silent.push_back(node.name() + " does not answer");
+      } else {
+        old.push_back(fmt::format("{} runs {}", node.name(), found->second.name));
+      }
     }
-    if (!holding_back.empty()) {
-      return failed("nothing was finalized, as {}. Install {} there, and run `heliostat cluster restart`",
-                    first_names(holding_back, kMostNamed), release_name());
-    }
+    HELIO_TRY(check_none_holds_back(old, silent));
     HELIO_TRY(change(cluster, Finalize{newest_version()},
                      fmt::format("The cluster is now at version {}.", newest_version())));
     if (!left_behind.empty()) {
@@ -60,6 +62,22 @@ class ClusterFinalize final : public OperatorCommand {
 
  private:
   static constexpr std::size_t kMostNamed = 12;
+
+  static Result<> check_none_holds_back(const std::vector<std::string>& old,
+                                        const std::vector<std::string>& silent) {
+    std::vector<std::string> reasons;
+    if (!old.empty()) {
+      reasons.push_back(fmt::format("{}. Install {} there, and run `heliostat cluster restart`",
+                                    first_names(old, kMostNamed), release_name()));
+    }
+    if (!silent.empty()) {
+      reasons.push_back(fmt::format(
+          "{}. Start or reconnect what is silent. If it is to stay off, drain it, or remove the replica",
+          first_names(silent, kMostNamed)));
+    }
+    return reasons.empty() ? Result<>()
+                           : failed("nothing was finalized, as {}", fmt::join(reasons, ". Also, "));
+  }
 
   // The members, and every other process that is not drained.
   static std::set<NodeId> needed_nodes(const Cluster& cluster, const ControllerStatus& leader) {

@@ -4,7 +4,6 @@
 #include <sys/file.h>
 
 #include <cerrno>
-#include <csignal>
 #include <thread>
 
 #include "cli/refuse_pipe.h"
@@ -74,10 +73,7 @@ Result<> update_shares(const Cluster& cluster) {
 
 // A supervisor starts the new processes once it has read the cluster file again.
 Result<> restart_here(const Cluster& before, const Cluster& grown) {
-  const pid_t supervisor = find_supervisor(grown.folder).value_or(0);
-  if (supervisor <= 0) return failed("the supervisor has stopped, so start the cluster again");
-  if (roster_text(before) != roster_text(grown) && kill(supervisor, SIGHUP) != 0)
-    return system_failure("reload the supervisor, process", std::to_string(supervisor));
+  if (roster_text(before) != roster_text(grown)) HELIO_TRY(reload_supervisor(grown.folder));
   HELIO_TRY(restart_into(before, grown, kTimeToGrow));
   unmark_growth(grown.folder);
   return {};

@@ -18,6 +18,7 @@
 #include "runtime/system/clock.h"
 #include "runtime/system/event_loop.h"
 #include "runtime/system/log.h"
+#include "runtime/system/process.h"
 #include "runtime/system/sockets.h"
 
 namespace heliostat {
@@ -309,6 +310,7 @@ class Supervisor {
 }  // namespace
 
 Result<> supervise(const Cluster& cluster, const SupervisorOptions& options) {
+  block_reload_signal();  // Whoever finds the lock may send it.
   const Descriptor lock = HELIO_TRY(take_lock(options.state_folder));
   Supervisor(cluster, options, lock).run();
   if (!is_removed(lock)) unlink((options.state_folder / "nodes.json").c_str());
@@ -328,6 +330,18 @@ std::optional<pid_t> find_supervisor(const fs::path& state_folder) {
   struct flock holder = kWholeFile;
   if (!file || fcntl(file->get(), F_GETLK, &holder) != 0 || holder.l_type == F_UNLCK) return std::nullopt;
   return holder.l_pid;
+}
+
+Result<> reload_supervisor(const fs::path& state_folder) {
+  const Time deadline = clock_now() + 30s;
+  std::optional<pid_t> pid = find_supervisor(state_folder);
+  for (; !pid; pid = find_supervisor(state_folder)) {
+    if (clock_now() > deadline) return failed("no supervisor runs from {}", state_folder.string());
+    std::this_thread::sleep_for(10ms);
+  }
+  if (*pid <= 0)
+    return failed("the supervisor runs in another container, or on another machine; reload it there");
+  return kill(*pid, SIGHUP) == 0 ? Result<>() : system_failure("reload process", std::to_string(*pid));
 }
 
 Result<> stop_supervisor(const fs::path& state_folder) {

@@ -37,6 +37,9 @@ Result<> supervise(const Cluster& cluster, const SupervisorOptions& options);
 ReplicaSet called_spares(const std::filesystem::path& state_folder);
 // The process that supervises from this folder, if one does.
 std::optional<pid_t> find_supervisor(const std::filesystem::path& state_folder);
+// Sends it SIGHUP. That would kill one whose program is still being loaded, so this waits a while for one
+// that has only just been started.
+Result<> reload_supervisor(const std::filesystem::path& state_folder);
 // Returns once it and its nodes are gone.
 Result<> stop_supervisor(const std::filesystem::path& state_folder);
 

@@ -19,7 +19,7 @@ def files_in(folder):
 def ask_for_everything(heliostat, folder):
     heliostat("schedule", "pin", 6, 0, 1)
     heliostat("drain", "--tor", 11)
-    (folder / "pairs.csv").write_text("src,dst\n2,3\n")
+    (folder / "pairs.csv").write_text("src,dst,gbps\n2,3,50\n")
     heliostat("reservation", "make", "job", "pairs.csv", "--ttl", 3600)
     for name in ["ana", "gone"]:
         heliostat("credential", "issue", name, "--out", f"{name}.token")
@@ -33,9 +33,9 @@ def what_was_asked(heliostat, *options):
 
     spines = read("schedule", "show")["spines"]
     return {
-        "pins": {(spine["spine"], *pair) for spine in spines for pair in spine["pinned"]},
+        "pins": {(spine["spine"], *pair) for spine in spines for pair in spine["pins"]},
         "drains": [drain["name"] for drain in read("status")["drains"]],
-        "reservations": [(job["job"], job["state"]) for job in read("reservation", "list")["reservations"]],
+        "reservations": [(job["job"], job["ended"], job["circuits"]) for job in read("reservation", "list")["reservations"]],
         "credentials": read("credential", "list"),
         "history": read("history")["requests"],
     }

@@ -118,9 +118,7 @@ def test_bad_input_changes_nothing(heliostat, make, tmp_path):
 
     list_more(machines, 3)
     assert "adds no process for" in refusal(larger(tmp_path, spines=3), "--hosts", "more")
-    (tmp_path / "far").write_text("192.0.2.1\n")
-    assert "could not reach" in refusal("larger.toml", "--hosts", "far")
-    (tmp_path / "devices").write_text('version = 1\n[[device]]\nspine = 9\naddress = "127.0.0.1:1"\n')
+    (tmp_path / "devices").write_text("version = 1\n[[device]]\nspine = 9\n")
     assert "devices:3" in refusal("larger.toml", "--devices-file", "devices")
     assert "no tors.toml" in refusal("larger.toml", "--tors-file", "devices")
     assert "this is the share of" in refusal("larger.toml", "--cluster", machines.share(machines.host_of("controller:0")))

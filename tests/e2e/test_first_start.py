@@ -104,6 +104,19 @@ def test_a_port_that_is_taken_is_an_error(machines):
         assert str(READY_PORT) in machines.heliostat(*serve, READY_PORT, status=1).stderr
 
 
+def test_a_reload_before_the_program_has_been_loaded_stops_nothing(machines):
+    """Bug 4263. The supervisor is held back before it runs any of our code, when the signal would kill it."""
+    host = machines.hosts[0]
+    machines.start(host, through=["sh", "-c", 'kill -STOP $$; exec "$@"', "sh"])
+    supervisor = machines.running[host]
+    os.waitid(os.P_PID, supervisor.pid, os.WSTOPPED)
+    with subprocess.Popen([machines.binary, "cluster", "reload", "--data", machines.data(host)]) as reload:
+        supervisor.send_signal(signal.SIGCONT)
+    assert reload.returncode == 0
+    wait_until(lambda: supervisor.poll() is not None or (machines.data(host) / "nodes.json").exists())
+    assert supervisor.poll() is None and pids(machines.data(host))
+
+
 def test_a_reload_while_the_share_is_still_being_read_stops_nothing(machines):
     host = machines.hosts[0]
     file = machines.share(host) / "fabric.toml"

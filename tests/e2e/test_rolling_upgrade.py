@@ -11,6 +11,7 @@ import threading
 import tomllib
 
 import pytest
+from growth_support import larger
 from live_support import SMALL_FABRIC, alive, pids, wait_until
 from machines_support import Machines
 from operator_support import Rig
@@ -202,7 +203,9 @@ def test_no_request_is_lost_to_faults_in_the_middle_of_an_upgrade(cluster, binar
 
     frozen = cluster.pids()["collector:0"]
     os.kill(frozen, signal.SIGSTOP)
-    assert "collector:0 does not answer" in cluster.command(later, "cluster", "finalize", status=1).stderr
+    refusal = cluster.command(later, "cluster", "finalize", status=1).stderr
+    assert "collector:0 does not answer" in refusal and "Start or reconnect" in refusal and "Install" not in refusal
+    assert "cluster finalize" in cluster.command(later, "cluster", "grow", larger(cluster.root, spines=3), status=2).stderr
     os.kill(frozen, signal.SIGCONT)
     before = cluster.command(later, "credential", "list").stdout
     cluster.command(later, "cluster", "wait")
