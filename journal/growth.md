@@ -55,6 +55,16 @@ Fibres alone need nothing of the log.
 
 The tests kill the command at seven system calls, from before the first key to after the restart. Keys come first, and a repeat makes them again, so each failed try leaves one unused authority in `ca.pem`.
 
+## Jobs stay where they are
+
+The first live test moved a reservation to a new spine. An old switch waits out its last lease after the restart, and a new one has none, so the job's circuit looked broken while another spine served.
+The first leader after a growth now gives circuits as long as a switch's restart may take. That leaves a job dark for about a lease longer than a move would.
+
+## Where new processes go
+
+No process moves. The first version moved the two that carry an emulated packet network, whose numbers pass to new spines, so that spines would go to the new machines.
+Copying a share deletes nothing, so their old machines kept keys of another machine's processes, could no longer tell which machine they were, and did not start.
+
 ## What remains
 
 - A growth stops all circuits for the restart, as the sizes are part of the handshake.

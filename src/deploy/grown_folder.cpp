@@ -58,7 +58,8 @@ Result<> finish_writing_growth(const fs::path& folder) {
        {kDevicesFileName, kTorsFileName, Cluster::kFabricFileName, Cluster::kFileName}) {
     const fs::path file = committed / name;
     if (std::error_code ignored; !fs::exists(file, ignored)) continue;
-    HELIO_TRY(save_whole_file(folder / name, HELIO_TRY(read_whole_file(file)), kPublicFile));
+    const std::string text = HELIO_TRY(read_whole_file(file));
+    HELIO_TRY(save_whole_file(folder / name, text, kPublicFile));
     if (unlink(file.c_str()) != 0) return system_failure("remove", file.string());
     HELIO_TRY(sync_path(committed));
   }

@@ -24,17 +24,9 @@ class GrowingRoster {
     }
   }
 
-  [[nodiscard]] const Roster& roster() const { return placed_.roster; }
   [[nodiscard]] std::size_t processes_on(const std::string& host) const {
     const auto found = machines_.find(host);
     return found == machines_.end() ? 0 : found->second.processes;
-  }
-
-  void remove(NodeId id) {
-    std::vector<Member>& members = placed_.roster.members;
-    const auto member = std::ranges::find(members, id, &Member::id);
-    --machines_[member->address.host].processes;
-    members.erase(member);
   }
 
   Result<> add(NodeId id, const std::string& host) {
@@ -108,15 +100,13 @@ Result<> place_new_switches(const Cluster& cluster, const Fabric& next, std::vec
   for (const Role role : {beside, Role::kController})
     std::ranges::copy(machines_with(cluster, role), std::back_inserter(machines));
   std::map<std::pair<SpineKind, std::string>, std::size_t> switches;
-  for (const SpineId spine : present.spines(SpineKind::kDemandAware))
-    ++switches[{SpineKind::kDemandAware, cluster.find(node_of(spine))->address.host}];
-  for (const SpineId spine : id_range<SpineId>(present.spine_count(), end)) {
-    // The switches of an emulated packet network come last, so new spines take over their numbers.
-    if (cluster.find(node_of(spine)) != nullptr) {
-      if (machines.front() == kLoopback && on_one_machine(cluster)) continue;
-      grown.remove(node_of(spine));
-    }
+  for (const SpineId spine : id_range<SpineId>(next.first_spine(SpineKind::kDemandAware), end)) {
     const SpineKind kind = next.kind_of(spine);
+    // The switches of an emulated packet network come last, so their processes become those of new spines.
+    if (const Member* member = cluster.find(node_of(spine))) {
+      ++switches[{kind, member->address.host}];
+      continue;
+    }
     const std::string& host = *std::ranges::min_element(machines, {}, [&](const std::string& machine) {
       return std::pair(switches[{kind, machine}], grown.processes_on(machine));
     });

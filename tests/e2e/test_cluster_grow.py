@@ -61,8 +61,7 @@ def test_spines_go_to_new_machines_and_all_that_was_asked_for_stays(heliostat, m
     assert "stop the whole cluster" in heliostat(*grow).stdout and files_in(machines.folder) == written
     assert "has grown" in heliostat("fabric", "apply", "f.toml", status=2).stderr
     after = places(machines)
-    assert {after["switch:8"]["host"], after["switch:9"]["host"]} == set(more)
-    assert all(after[name] == before[name] for name in set(before) - {"switch:8", "switch:9"})
+    assert {after[name]["host"] for name in set(after) - set(before)} == set(more) and after | before == after
     assert not (machines.folder / "machines" / more[0] / "credentials" / "operator.pem").exists()
 
     restart_with_new_shares(machines, more)

@@ -24,6 +24,7 @@ bool has_no_move_ahead(const Reservation& job, const Circuit& link) {
 // No restart is in the log, but a move that nothing else explains shows that an earlier leader knew of one.
 JobWatch::JobWatch(const LeaderView& view, Time now)
     : view_(view), all_(view.state.reservations()), scheduled_(view.site.fabric) {
+  if (view.state.has_just_grown()) patient_until_ = now + planning::longest_restart(view.site.fabric.control);
   for (const Reservation& job : all_.standing()) {
     // Nor does the log say when a swap was undone.
     const auto is_built = [&](const Circuit& circuit) { return view.state.wiring().has(circuit); };
@@ -139,7 +140,8 @@ void JobWatch::judge(Time now, const Reservation& job, Findings& findings) const
       const Time since = known != before.end() && known->first == link ? known->second : now;
       findings.dark_since.emplace_back(link, since);
       // A new leader has heard every switch that works within two heartbeats.
-      is_broken = now >= since + 2 * view_.site.fabric.control.heartbeat() && is_beyond_waiting(link);
+      is_broken = now >= std::max(since + 2 * view_.site.fabric.control.heartbeat(), patient_until_) &&
+                  is_beyond_waiting(link);
       // Another spine may have room by now. A move that is forced has gone ahead before this.
       is_held_up = now >= since + 2 * kBlockedAfter && !swaps && !view_.state.wiring().has(link) &&
                    !std::ranges::binary_search(job.circuits, link);

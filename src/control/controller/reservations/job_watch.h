@@ -97,7 +97,10 @@ class JobWatch {
   std::size_t steps_read_ = 0;
   DrainSet forced_;
   std::map<SpineId, Restart> restarts_;
-  std::set<SpineId> away_;       // Those whose switches were out of use at the last look.
+  std::set<SpineId> away_;  // Those whose switches were out of use at the last look.
+  // A growth restarts every switch, and new ones serve first, as they have no lease to wait out. Jobs stay
+  // put.
+  Time patient_until_ = kLongAgo;
   Time returned_at_ = kLongAgo;  // When a look last found one of them back.
   std::map<std::string, Findings> findings_;
   // These are of the search that is under way.

@@ -377,11 +377,11 @@ Result<> check_shape(std::string_view what, const FabricShape& stored, const Fab
 }
 
 Result<> CommittedState::check_growth() const {
+  if (!has_just_grown()) return {};
   const std::uint64_t tors = facts_.shape.tors;
   const std::uint64_t spines = facts_.shape.spines;
   const std::uint64_t tors_admitted = facts_.tors_admitted;
   const std::uint64_t spines_admitted = lasting_.spines_admitted;
-  if (tors_admitted == 0 || (tors == tors_admitted && spines == spines_admitted)) return {};
   for (const Growth& growth : acknowledged_growths(facts_)) {
     if (growth.tors == tors && growth.spines_or(spines_admitted) == spines) return {};
   }

@@ -185,6 +185,11 @@ class CommittedState {
   [[nodiscard]] Result<> check_growth() const;
   // Whether the log holds this epoch from this term, or is too new to tell.
   [[nodiscard]] bool contains(EpochStamp stamp) const;
+  // Whether the fabric is larger than that of the last AdmitEntry.
+  [[nodiscard]] bool has_just_grown() const {
+    return facts_.tors_admitted != 0 &&
+           (facts_.shape.tors > facts_.tors_admitted || facts_.shape.spines > lasting_.spines_admitted);
+  }
   // Whether a growth has added this demand-aware spine.
   [[nodiscard]] bool was_added(SpineId id) const {
     return lasting_.first_spines != 0 && id.value - facts_.shape.first_spine >= lasting_.first_spines;
