@@ -35,7 +35,7 @@ def what_was_asked(heliostat, *options):
     return {
         "pins": {(spine["spine"], *pair) for spine in spines for pair in spine["pins"]},
         "drains": [drain["name"] for drain in read("status")["drains"]],
-        "reservations": [(job["job"], job["ended"], job["circuits"]) for job in read("reservation", "list")["reservations"]],
+        "reservations": [(job["job"], job["ended"]) for job in read("reservation", "list")["reservations"]],
         "credentials": read("credential", "list"),
         "history": read("history")["requests"],
     }

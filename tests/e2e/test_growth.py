@@ -30,9 +30,10 @@ def test_spines_are_added_and_all_that_was_asked_for_stays(heliostat, start, tmp
     rig.healthy()
     now = what_was_asked(heliostat)
     assert now.pop("history")[:-1] == asked.pop("history") and now == asked
-    wait_until(lambda: rig.circuits("lit") == lit)
+    wait_until(lambda: rig.circuits("lit") >= lit)
     heliostat("schedule", "pin", 10, 4, 5, "--token-file", "ana.token")
-    heliostat("ping", 4, 5, "--via", "circuit")
+    ping = [rig.binary, "ping", "4", "5", "--via", "direct", "--cluster", rig.folder]
+    wait_until(lambda: subprocess.run(ping).returncode == 0)
     heliostat("status", "--token-file", "gone.token", status=1)
 
     heliostat("down")

@@ -67,6 +67,16 @@ TEST_F(AddedSpines, PinsStayLitAndTheNewSwitchesServeWithoutTheFirst) {
   EXPECT_THAT(end(begin(ShowWiring{})).wiring.value().pins, ElementsAre(circuit(2, 0, 1), circuit(7, 2, 3)));
 }
 
+TEST_F(AddedSpines, AJobStaysOnItsSpineThoughTheNewOnesServeFirst) {
+  ASSERT_EQ(outcome_of(Reserve{"job", {{TorId(6), TorId(7), gbps(50)}}, 0, 1h}), Outcome::kDone);
+  const auto placed = [&] { return end(begin(ShowReservations{})).reservations.at(0).placed; };
+  const std::vector<Circuit> before = placed();
+  ASSERT_EQ(outcome_of(with_spines(6)), Outcome::kDone);
+  restart_all_with_new_files();
+  EXPECT_EQ(placed(), before);
+  EXPECT_THAT(lit(before.at(0).spine.value), testing::Contains(before.at(0)));
+}
+
 TEST_F(AddedSpines, AnEarlierBackupRestores) {
   ASSERT_EQ(outcome_of(SetPins{{circuit(2, 0, 1)}}), Outcome::kDone);
   const Restore restore{end(begin(TakeBackup{})).backup, true};
