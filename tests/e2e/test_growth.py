@@ -73,7 +73,8 @@ def test_fibres_and_racks_are_added_to_a_cabling_that_keeps_its_own(heliostat, s
     heliostat("schedule", "pin", 6, 2, 9)
 
     (tmp_path / "floor.csv").write_text(fibres + "".join(
-        f"{spine},tor:16,,device:{device},10\n{spine},device:{device},10,tor:16,\n" for spine, device in [(6, 0), (7, 2)]))
+        f"{spine},tor:16,,device:{device},10\n{spine},device:{device},10,tor:16,\n"
+        for spine, device in [(6, 0), (7, 2)]))
     heliostat("fabric", "apply", larger(tmp_path, own, tors=17))
     heliostat("schedule", "pin", 7, 16, 3)
     wait_until(lambda: rig.circuits("lit") >= {(6, 0, 1), (6, 2, 9), (7, 16, 3)})

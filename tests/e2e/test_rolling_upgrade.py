@@ -205,7 +205,8 @@ def test_no_request_is_lost_to_faults_in_the_middle_of_an_upgrade(cluster, binar
     os.kill(frozen, signal.SIGSTOP)
     refusal = cluster.command(later, "cluster", "finalize", status=1).stderr
     assert "collector:0 does not answer" in refusal and "Start or reconnect" in refusal and "Install" not in refusal
-    assert "cluster finalize" in cluster.command(later, "cluster", "grow", larger(cluster.root, spines=3), status=2).stderr
+    growth = cluster.command(later, "cluster", "grow", larger(cluster.root, spines=3), status=2)
+    assert "cluster finalize" in growth.stderr
     os.kill(frozen, signal.SIGCONT)
     before = cluster.command(later, "credential", "list").stdout
     cluster.command(later, "cluster", "wait")
