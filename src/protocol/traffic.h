@@ -299,9 +299,14 @@ struct Frames {
   // From a spine, it numbers the present list of quiet hosts. From a host, it numbers the list that it holds.
   std::uint64_t quiet_version = 0;
   bool omits_quiet_hosts = false;  // The host has said that it holds them.
+  // Sorted. The quiet hosts whose links have yet to close, and so may only be stalled. They come with that
+  // list.
+  std::vector<HostId> awaited_hosts;
+  std::uint32_t gaps = 0;  // How often `sender` has found that messages from this node were lost.
 
   [[nodiscard]] bool well_formed() const {
-    return sender != Incarnation() && is_plausible(sent_at) && std::ranges::is_sorted(silent_spines);
+    return sender != Incarnation() && is_plausible(sent_at) && std::ranges::is_sorted(silent_spines) &&
+           std::ranges::is_sorted(awaited_hosts);
   }
 };
 

@@ -170,6 +170,16 @@ TEST(Jitter, AStalledFeederDoesNotLookLikeABurst) {
   EXPECT_EQ(rig.delivered(), rig.offered());
 }
 
+// Bug 4703. The streams fit only with their circuits.
+TEST(Jitter, AFeederThatStallsForMostOfALeaseStillFindsItsCircuits) {
+  Rig rig(fabric_of(16, 0, 1), {stream(0, 9, gbps(190), 1s), stream(1, 8, gbps(1), 1s)});
+  for (const int index : {0, 1}) rig.connect(index, 0, 9);
+  rig.run_until(50ms);
+  rig.stall_feeders(850ms);
+  rig.drain();
+  EXPECT_EQ(rig.delivered(), rig.offered());
+}
+
 TEST(Batching, AHostSendsEachSpineAboutOneMessageAPeriod) {
   std::vector<TraceRow> rows;
   rows.reserve(64);

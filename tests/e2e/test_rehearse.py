@@ -301,11 +301,6 @@ def test_needs_are_found_by_reads_of_the_counters(rehearse, notice_us):
     assert 1.5 * read_ms < detect["p99_ms"] <= 2.2 * read_ms
 
 
-class PathsLost(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=PathsLost, reason="bug 761: a host that runs seldom is taken for dead")
 def test_hosts_that_are_short_of_processor_time_keep_their_paths(heliostat, rehearse):
     heliostat("trace", "generate", "uniform", "--tors", TORS, "--seconds", 1.5, "--load", 0.1, "--out", "drift.csv")
     faults = []
@@ -313,8 +308,7 @@ def test_hosts_that_are_short_of_processor_time_keep_their_paths(heliostat, rehe
         for at in range(100 + 200 * host, 1000, 400):
             faults += [(at, "pause", f"tor:{host}"), (at + 380, "resume", f"tor:{host}")]
     dropped = rehearse("r", faults=sorted(faults))["bytes"]["dropped"]
-    if dropped["no_route"] + dropped["tor_down"] > 0:
-        raise PathsLost(dropped)
+    assert dropped["no_route"] + dropped["tor_down"] == 0
 
 
 @pytest.mark.parametrize("period_ms, runs_ms", [(63, 2), (250, 12)])

@@ -25,6 +25,8 @@ class Devices : public Witness {
   void watch(const Site& site, const History& history, const TrueTimes& times, Time heal_at);
   // Call before any agent boots. The optics then have faults, of which half last until `mend_at`.
   void break_until(Time mend_at);
+  // Call after watch(). The optics then have no faults.
+  void spare() { next_strike_ = kNever; }
 
   // For an agent that boots.
   const SpineOptics& optics_for(SpineId spine);

@@ -239,6 +239,36 @@ void Nemesis::stall_in_turns(const std::function<void(Time)>& begin, Duration lo
      [this, begin, longest] { stall_in_turns(begin, longest); });
 }
 
+void Nemesis::only_stall() {
+  agenda_.clear();
+  at(now() + random_.between(30ms, 80ms), [this] { stall_many(); });
+}
+
+// The stalls of one round begin together, so that no silence adds up to a lease.
+void Nemesis::stall_many() {
+  if (now() >= heal_at_) return;
+  const ControlSettings& control = cluster_.site().fabric.control;
+  const Duration longest = control.lease * 6 / 10;
+  const double share = draw_from(random_, std::array{0.1, 0.3, 0.7});
+  const auto draw_stall = [&](NodeId victim, std::string_view what) {
+    const Time until = std::min(heal_at_, now() + random_.between(longest / 12, longest));
+    diary_.push_back({now(), victim, fmt::format("FAULT {}, for {:.3f} ms", what, in_ms(until - now()))});
+    return until;
+  };
+  for (const NodeId victim : all_where([&](NodeId) { return random_.chance(share); })) {
+    cluster_.pause(victim);
+    at(draw_stall(victim, "stalls"), [this, victim] { cluster_.resume(victim); });
+  }
+  for (const NodeId host : all_of(Role::kTor)) {
+    if (!random_.chance(share)) continue;
+    const Time until = draw_stall(host, "has gateways that stall");
+    cut({host}, all_of(Role::kSwitch), until, true);
+    cut(all_of(Role::kSwitch), {host}, until, true);
+  }
+  at(now() + longest + random_.between(2 * control.heartbeat(), control.quiet_after),
+     [this] { stall_many(); });
+}
+
 void Nemesis::silence_voters() {
   if (random_.chance(0.5)) hunt_earlier_memberships();
   at(now() + random_.between(30ms, 80ms), [this] { silence_a_voter(); });

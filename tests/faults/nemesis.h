@@ -65,6 +65,10 @@ class Nemesis : public Witness {
   // would if all of them stalled at once.
   void keep_stalling();
 
+  // Before the cluster boots. In place of all other faults, keeps stalling any set of nodes, and of the
+  // hosts' gateways, for up to six tenths of a lease.
+  void only_stall();
+
   void spare_disks() { spares_disks_ = true; }
 
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.
@@ -86,6 +90,7 @@ class Nemesis : public Witness {
   void flap(const NodeSet& one, const NodeSet& other, Duration half_period, bool hold);
   // `begin` is given the time at which its stall ends.
   void stall_in_turns(const std::function<void(Time)>& begin, Duration longest);
+  void stall_many();
   void send_back(const Era& era);
   // Counts these as without their data, unless that would make more than a minority.
   bool may_lose_data(const NodeSet& victims);

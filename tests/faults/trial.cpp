@@ -58,7 +58,8 @@ enum class TrialKind : std::uint8_t {
   kOverload,
   kSpares,
   kClasses,
-  kStalls
+  kStalls,
+  kOnlyStalls
 };
 
 class Trial {
@@ -98,6 +99,10 @@ class Trial {
 
   void run(TrialKind kind) {
     if (kind == TrialKind::kBrokenEquipment) devices_.break_until(kHealAt + kTimeToFailOver + 1ms);
+    if (kind == TrialKind::kOnlyStalls) {
+      devices_.spare();
+      nemesis_.only_stall();
+    }
     cluster_.boot();
     add_clients(kind);
     if (kind == TrialKind::kCutLinks || (kind == TrialKind::kPacketNetwork && random_.chance(0.5)))
@@ -117,6 +122,7 @@ class Trial {
       await_new_schedule();
     } while (operator_->last_outcome() != Outcome::kDone);
     bytes_.count_drop_causes();
+    if (kind == TrialKind::kOnlyStalls) bytes_.require_only_overflows();
     count_notes();
     coverage_.rare[Rare::kReservationDisplaced] += history_.reservations().displaced();
     coverage_.rare[Rare::kReservationMoved] += history_.reservations().moved();
@@ -320,6 +326,8 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   if (kind == TrialKind::kClasses) draw_fabric_of_classes(random, fabric);
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   if (kind == TrialKind::kOverload) fabric.rehearsal.planning_step = 1us * random.between(10, 60);
+  if (kind == TrialKind::kOnlyStalls)
+    fabric.control.lease = 4 * fabric.control.quiet_after;  // As by default.
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   staffing.forced = kind == TrialKind::kForced;
   Devices devices(seed, fabric, coverage);
@@ -392,6 +400,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % kForceEvery == 1) {
     broken = run_trial(seed, TrialKind::kStalls, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of stalls";
+  }
+  if (broken.empty() && seed % kForceEvery == 7) {
+    broken = run_trial(seed, TrialKind::kOnlyStalls, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of long stalls";
   }
   if (broken.empty() && seed % kManySpinesEvery == 130) {
     broken = run_trial(seed, TrialKind::kManySpines, verbose, coverage);

@@ -295,6 +295,22 @@ TEST_P(FailingGateways, NothingIsLostAndNobodyBlamedUnderRandomFaults) {
   }
 }
 
+TEST_P(FailingGateways, NothingIsLostAndNobodyBlamedWhileEveryProcessKeepsStallingForLong) {
+  std::vector<NodeId> all = cluster_.hosts();
+  std::ranges::copy(cluster_.switches(), std::back_inserter(all));
+  for (std::size_t index = 0; index < shape().gateways; ++index) all.push_back(gateway_numbered(index));
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    std::mt19937_64 random(seed);
+    for (const NodeId victim : all) {
+      if (random() % 2 == 0) cluster_.pause(victim, 50ms + (random() % 551) * 1ms);
+    }
+    cluster_.run(750ms, [&] {
+      if (random() % 20 == 0) cluster_.send_urgent();
+    });
+  }
+  cluster_.expect_nothing_lost();
+}
+
 INSTANTIATE_TEST_SUITE_P(Ends, FailingGateways,
                          testing::Combine(testing::Values(Connections::kOnlyControl,
                                                           Connections::kWithoutControl),

@@ -65,6 +65,22 @@ TEST_F(StaticSpine, NamesAHostThatHasGoneInEveryMessage) {
   EXPECT_THAT(told, testing::Each(testing::Field(&Frames::quiet_hosts, testing::ElementsAre(HostId(1)))));
 }
 
+TEST_F(StaticSpine, AwaitsASilentHostUntilItsLinkCloses) {
+  std::uint64_t sequence = 1;
+  const auto told_after = [&](Duration span) {
+    for (Duration waited{}; waited < span; waited += 10ms) {
+      send(Frames{Incarnation(1), kSpineBoot, ++sequence});
+      spine_.wait(10ms);
+    }
+    return take_sent<Frames>(spine_.out, node_of(HostId(0))).back();
+  };
+  spine_.deliver(node_of(HostId(1)), Frames{Incarnation(1), kSpineBoot, 2});
+  EXPECT_THAT(told_after(site_.fabric.control.lease / 2).awaited_hosts, testing::ElementsAre(HostId(1)));
+  const Frames later = told_after(site_.fabric.control.lease);
+  EXPECT_THAT(later.quiet_hosts, testing::ElementsAre(HostId(1)));
+  EXPECT_THAT(later.awaited_hosts, testing::IsEmpty());
+}
+
 TEST(SpineOfManyHosts, SendsLittleMoreThanItsHeartbeatsWhileOneComesAndGoes) {
   constexpr std::size_t kHosts = 800;
   Fabric fabric = tiny_fabric();

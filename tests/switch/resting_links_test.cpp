@@ -43,7 +43,7 @@ class LinkAtRest : public testing::Test {
   void take_turn(End& from, End& to, std::span<const HostId> quiet_hosts) const {
     Outbox out;
     from.links.sweep(now_, kOtherEnd);
-    from.links.flush(now_, quiet_hosts, {}, out);
+    from.links.flush(now_, {{quiet_hosts.begin(), quiet_hosts.end()}}, {}, out);
     for (Envelope& envelope : out.messages) {
       if (auto* frames = std::get_if<Frames>(&envelope.message)) {
         from.frames_sent.push_back(*frames);

@@ -57,9 +57,32 @@ struct DataPlane::Parts {
     const std::optional<SpineId> last_model = paths.model_spine();
     paths.set_outages(ports.outages());
     if (paths.model_spine() != last_model) reporter.restate_now();
-    receivers.paths_changed(now, paths);
-    reporter.restate(ports.outages());
+    receivers.paths_changed(now, paths, ports.awaits_links());
     for (Sender& each : senders) each.paths_changed();
+    dispatcher.outages_changed();
+    reporter_knows_outages = false;
+    review_hold_at = kLongAgo;
+    review_hold(now);
+  }
+
+  // A link may have fallen silent only because a process at its end, or a gateway, has stalled. A real link
+  // would go on carrying traffic then. So if the streams might not fit without it, their steps are held back
+  // until it is heard again or closes, and are then settled as if that had been known at once. Meanwhile the
+  // link model goes on counting on it.
+  void review_hold(Time now) {
+    if (now < review_hold_at) return;
+    review_hold_at = ports.awaits_links() ? now + site.fabric.data_plane.frame_period : kNever;
+    const auto may_overflow = [&](TorId tor) {
+      const Paths::Uplinks& left = paths.uplinks(tor);
+      // By a relay, a byte takes two links.
+      return reporter.stream_rate(tor) * 2 > left.rotor + left.statics + left.packet;
+    };
+    if (holds) held_until = now;
+    holds = ports.awaits_links() &&
+            (holds || std::ranges::any_of(site.layout.tors_of(site.layout.host_of(first)), may_overflow));
+    if (holds || std::exchange(reporter_knows_outages, true)) return;
+    // A stalled host settles its whole pause when it wakes, and needs rates for it.
+    reporter.restate(ports.failures_but_stalls().with(site.fabric, ports.outages().drains));
   }
 
   void take(Time now, const ArrivalBatch& batch) {
@@ -77,9 +100,10 @@ struct DataPlane::Parts {
     for (Sender& each : senders) each.restart_peak();
   }
 
-  // For how long a ToR waits for a feed that said more would follow.
+  // For how long a ToR waits for a feed that said more would follow. What comes later finds its circuits gone
+  // by.
   [[nodiscard]] Duration patience() const {
-    return site.fabric.control.quiet_after + site.fabric.data_plane.longest_step();
+    return longest_wait_for_stall(site.fabric) + site.fabric.data_plane.longest_step();
   }
 
   // Returns a measure of the work.
@@ -110,6 +134,7 @@ struct DataPlane::Parts {
 
   // With no grant, the circuit goes down.
   void change_circuit(Time at, const Circuit& circuit, std::optional<GrantId> grant) {
+    in_use = true;
     const TorId dst = grant ? circuit.dst : kNoTor;
     sender(circuit.src).change_circuit(at, circuit.spine, dst, grant.value_or(GrantId()));
     reporter.change_circuit(at, circuit.src, circuit.spine, dst);
@@ -141,6 +166,7 @@ struct DataPlane::Parts {
 
   // With no working path but circuits there is no model, and nothing for it to tell.
   [[nodiscard]] Time known_until(Time now) const {
+    if (holds) return now - longest_wait_for_stall(site.fabric);
     return paths.model_spine() ? rates.known_until(now) : kNever;
   }
 
@@ -148,13 +174,19 @@ struct DataPlane::Parts {
   Time next_step(Time now) {
     const Time end = ingress.next_end();
     if (end == kNever) return kNever;
-    return end <= known_until(now) ? now : rates.when_known(end);
+    if (end <= known_until(now)) return now;
+    return holds ? end + longest_wait_for_stall(site.fabric) : rates.when_known(end);
   }
 
   const Site& site;
   TorId first;
   UplinkPorts& ports;
+  bool in_use = false;  // It has been given traffic or a circuit.
   bool knows_outages = false;
+  bool reporter_knows_outages = false;
+  bool holds = false;
+  Time held_until = kLongAgo;
+  Time review_hold_at = kNever;
   std::uint64_t last_feed = 0;
   ByteTimeline timeline;
   Grain grain;
@@ -183,6 +215,7 @@ void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& o
                  [&](IngressHello& hello) { reply(parts_->ingress.greet(now, hello)); },
                  [&](ArrivalBatch& batch) {
                    const bool wants_answer = batch.wants_answer;
+                   parts_->in_use = true;
                    parts_->notice_feed(batch.feed);
                    const ArrivalAck ack = parts_->ingress.accept(
                        now, std::move(batch), [&](const ArrivalBatch& taken) { parts_->take(now, taken); });
@@ -203,6 +236,7 @@ void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& o
 void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client); }
 
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
+  parts_->in_use = true;
   parts_->learn_outages(now);
   parts_->receivers.arrive(now, parts_->site.fabric.kind_of(spine), parts_->ports.clock(spine), traffic);
   for (LoadAnswer& answer : traffic.load_answers) {
@@ -224,7 +258,10 @@ void DataPlane::circuit_down(Time at, const Circuit& circuit) {
 void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
 
 Time DataPlane::advance(Time now, Time horizon) {
+  // Routing around outages costs milliseconds, and they change thousands of times while a cluster starts.
+  if (!parts_->in_use) return kNever;
   parts_->learn_outages(now);
+  parts_->review_hold(now);
   parts_->dispatcher.relay_ports().set_horizon(horizon);
   const std::size_t share_of_backlog = parts_->ingress.waiting() / kMostSlicesInBacklog;
   const std::int64_t budget =
@@ -235,6 +272,11 @@ Time DataPlane::advance(Time now, Time horizon) {
   const Time next = std::min({step_due, report_due, parts_->dispatcher.advance(now),
                               parts_->receivers.advance(now, parts_->ports.last_stall())});
   return caught_up ? std::min(next, sweep_at_) : now;
+}
+
+Time DataPlane::held_from() {
+  const Time end = parts_->ingress.next_end();
+  return parts_->holds || end <= parts_->held_until ? end : kNever;
 }
 
 bool DataPlane::backlogged(TorId tor) const { return parts_->status(tor).backlogged; }
@@ -309,6 +351,7 @@ void DataPlane::describe(bool details, HostRecord& record) const {
 
 bool DataPlane::send_probe(Time now, SendProbe request) {
   if (parts_->index_of(request.src) >= parts_->senders.size()) return false;
+  parts_->in_use = true;
   parts_->learn_outages(now);
   const std::optional<GrantedPort> circuit = parts_->sender(request.src).ports().newest_to(request.dst);
   return parts_->probes.launch(now, std::move(request), circuit);

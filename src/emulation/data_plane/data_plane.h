@@ -30,6 +30,10 @@ class DataPlane {
   // from `horizon` on, and no step that it has been served ends later.
   Time advance(Time now, Time horizon);
 
+  // The end of the oldest step that has been held back for a stalled spine, and is not settled yet; or
+  // kNever.
+  [[nodiscard]] Time held_from();
+
   // Beyond what only waits for its rotor slot.
   [[nodiscard]] bool backlogged(TorId tor) const;
   [[nodiscard]] Bytes free_buffer(TorId tor) const;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kHopsBetweenShortcuts = 16;
 constexpr std::size_t kMostUnannouncedHops = 8;
+constexpr std::size_t kMostWaitingCargoes = 1 << 20;
 
 Duration stated_offset(const ClockOffset& clock, Time at) {
   return std::clamp(clock.offset_at(at), -kMostClockAhead, kMostClockAhead);
@@ -145,7 +146,7 @@ void Dispatcher::relay(StaticFrame frame) {
   if (!frame.onward.empty() && site_.fabric.kind_of(frame.onward.back()) == SpineKind::kStatic) {
     const SpineId spine = frame.onward.back();
     const TorId next = site_.topology.static_dst(spine, here);
-    const Outages& failures = ports_.failures();
+    const Outages& failures = frame.rerouted ? ports_.failures_but_stalls() : ports_.failures();
     if (next != kNoTor && !failures.down(spine) && !failures.down(next) && !failures.links.has(spine, next)) {
       frame.from = here;
       frame.to = next;
@@ -154,7 +155,7 @@ void Dispatcher::relay(StaticFrame frame) {
       return;
     }
   }
-  if (frame.rerouted) return drop(frame.cargo);
+  if (frame.rerouted) return wait_or_drop(here, frame.cargo);
   const StaticRoute route = paths_.shortest_route(here, frame.cargo.dst);
   if (const auto spine = route.empty() ? paths_.rotor_spine(here, frame.cargo.dst) : std::nullopt) {
     batcher_[*spine].rotor_frames.emplace_back(here, frame.cargo.dst, true, frame.cargo);
@@ -171,7 +172,7 @@ Time Dispatcher::advance(Time now) {
 
 void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
   if (paths_.outages().down(cargo.dst)) {
-    drop(cargo);
+    if (!send_to_stalled(src, cargo, true)) wait_or_drop(src, cargo);
     return;
   }
   const auto direct = [&] {
@@ -194,9 +195,9 @@ void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
 
 void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted) {
   if (route.empty()) {
-    if (send_by_packets(from, cargo)) return;
-    if ((rerouted || !send_through_unheard(from, cargo)) && !send_through_drained(from, cargo, !rerouted))
-      drop(cargo);
+    const bool sent = send_by_packets(from, cargo) || (!rerouted && send_through_unheard(from, cargo)) ||
+                      send_through_drained(from, cargo, !rerouted) || send_to_stalled(from, cargo, !rerouted);
+    if (!sent) wait_or_drop(from, cargo);
     return;
   }
   const bool announces = route.size() > kMostUnannouncedHops && !rerouted && !cargo.of_flows() &&
@@ -256,6 +257,36 @@ bool Dispatcher::send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_s
     return false;
   }
   return true;
+}
+
+// The spines go on writing to a host that is only silent. If it wakes, it gets these bytes. If it has died or
+// is cut off, they are lost with it, as they would have been here.
+bool Dispatcher::send_to_stalled(TorId from, const Cargo& cargo, bool at_source) {
+  const Outages& failures = ports_.failures_but_stalls();
+  if (failures.down(cargo.dst)) return false;
+  Paths& paths = paths_with_stalled_ ? *paths_with_stalled_ : paths_with_stalled_.emplace(site_, host_);
+  if (!std::exchange(knows_stalled_, true))
+    paths.set_outages(failures.with(site_.fabric, paths_.outages().drains));
+  if (send_by(paths, from, cargo, at_source)) return true;
+  const std::optional<SpineId> carrier = paths.packet_switch(cargo.dst);
+  if (carrier) batcher_[*carrier].rotor_frames.emplace_back(from, cargo.dst, false, cargo);
+  return carrier.has_value();
+}
+
+// Nothing more is sent into a spine that is silent, since it may have died.
+void Dispatcher::wait_or_drop(TorId at, const Cargo& cargo) {
+  const bool may_get_a_path = ports_.awaits_links() && !ports_.failures_but_stalls().down(cargo.dst);
+  may_get_a_path&& waiting_.size() < kMostWaitingCargoes ? waiting_.push_back({at, cargo}) : drop(cargo);
+}
+
+void Dispatcher::outages_changed() {
+  knows_stalled_ = false;
+  for (const auto& [at, cargo] : std::exchange(waiting_, {})) send_piece(at, Path::kRotorDirect, cargo);
+}
+
+void Dispatcher::count_held(ByteCounter& held) const {
+  batcher_.count_held(held);
+  for (const Waiting& each : waiting_) held += each.cargo.bytes;
 }
 
 // The spines notice a host's death one by one.

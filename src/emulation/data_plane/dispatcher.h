@@ -10,7 +10,8 @@
 namespace heliostat {
 
 // Turns the bytes that a host's ToRs have sent into frames on real paths, and holds the frames until their
-// spine's next message. Bytes for which no path works are dropped here.
+// spine's next message. Bytes for which no path works are dropped here, once no stalled process may yet
+// give them one.
 class Dispatcher final : public FrameOutlet {
  public:
   Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
@@ -30,10 +31,18 @@ class Dispatcher final : public FrameOutlet {
   // The paths that there would be if the spines that this host does not hear worked for the others.
   Paths& hoped_paths();
 
+  // Call it after the paths have been told.
+  void outages_changed();
+
   Time advance(Time now);
-  void count_held(ByteCounter& held) const { batcher_.count_held(held); }
+  void count_held(ByteCounter& held) const;
 
  private:
+  struct Waiting {
+    TorId at;
+    Cargo cargo;
+  };
+
   void send_over_circuits(TorId src, const Cargo& cargo);
   void send_on_route(TorId src, const CircuitRoute& route, Cargo cargo);
   // What the circuits to `next` do not take goes straight to its receiver by other paths.
@@ -44,15 +53,20 @@ class Dispatcher final : public FrameOutlet {
   bool send_through_drained(TorId from, const Cargo& cargo, bool at_source);
   bool send_through_unheard(TorId src, const Cargo& cargo);
   bool send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_source);
+  bool send_to_stalled(TorId from, const Cargo& cargo, bool at_source);
+  void wait_or_drop(TorId at, const Cargo& cargo);
   void drop(const Cargo& cargo);
 
   const Site& site_;
   HostId host_;
   const Grain& grain_;
   Paths& paths_;
-  std::optional<Paths> drained_paths_;  // These two are made when first needed.
+  std::optional<Paths> drained_paths_;  // These three are made when first needed.
+  std::optional<Paths> paths_with_stalled_;
   std::optional<Paths> hoped_paths_;
   Outages hoped_for_;
+  bool knows_stalled_ = false;
+  std::vector<Waiting> waiting_;  // For the links that are awaited.
   UplinkPorts& ports_;
   Ledger& ledger_;
   Time advanced_at_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "emulation/data_plane/uplink_ports.h"
 #include "protocol/frame_batcher.h"
 
 namespace heliostat {
@@ -14,6 +15,7 @@ class LinkRates {
   LinkRates(const Site& site, HostId host)
       : first_(site.layout.first_tor(host)),
         patience_(100ms + (3 * load_report_period(site))),
+        kept_for_(patience_ + longest_wait_for_stall(site.fabric)),
         tors_(site.layout.tors_of(host).size()) {}
 
   // Returns false if an answer before this one was lost.
@@ -24,8 +26,8 @@ class LinkRates {
       const auto index = static_cast<std::size_t>(rates.tor.value - first_.value);
       if (index >= tors_.size()) continue;
       // Each move shifts all that is left, so an idle ToR's old rates go in batches.
-      if (Tor& tor = tors_[index]; !tor.later.empty() && tor.later.front().from < now - (4 * patience_))
-        move_on(tor, now - (3 * patience_));
+      if (Tor& tor = tors_[index]; !tor.later.empty() && tor.later.front().from < now - kept_for_ - patience_)
+        move_on(tor, now - kept_for_);
       // The model knows how far our clock is from its own only roughly.
       rates.from = std::min(rates.from, now);
       tors_[index].later.push_back(std::move(rates));
@@ -73,6 +75,7 @@ class LinkRates {
 
   TorId first_;
   Duration patience_;
+  Duration kept_for_;
   std::vector<Tor> tors_;
   TorRates none_;
   Time answered_until_ = kLongAgo;

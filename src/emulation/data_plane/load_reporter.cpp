@@ -90,6 +90,12 @@ void LoadReporter::restate_flows(std::span<const WaitingFlow> flows) {
   }
 }
 
+Rate LoadReporter::stream_rate(TorId src) const {
+  Rate all;
+  for (const FeedRate& pair : rates_[src.value - first_.value]) all += pair.rate;
+  return all;
+}
+
 Time LoadReporter::next_report(Time now, bool busy) {
   if (due_ == kNever && (busy || owes_report_ || !events_.empty())) due_ = next_multiple(now, period_);
   return due_;
@@ -193,10 +199,8 @@ void LoadReporter::change_rate(const Event& edge, std::vector<LoadChange>& chang
 void LoadReporter::follow_servers(Time at, TorId src, std::vector<LoadChange>& changes) {
   const std::vector<FeedRate>& rates = rates_[src.value - first_.value];
   const std::int64_t others = installed_.others(src);
-  Rate all;
-  for (const FeedRate& pair : rates) all += pair.rate;
   Rate level = kMostLoad;
-  if (all > site_.fabric.servers) {
+  if (stream_rate(src) > site_.fabric.servers) {
     std::vector<Bytes> amounts;
     Bytes spread;
     for (const FeedRate& pair : rates) {

@@ -30,6 +30,9 @@ class LoadReporter {
   // Just before such a report, with all flows that the host has accepted and not yet sent.
   void restate_flows(std::span<const WaitingFlow> flows);
 
+  // Of all the ToR's streams, as of the last report.
+  [[nodiscard]] Rate stream_rate(TorId src) const;
+
   // When the next report is due. A `busy` host has queues, and needs answers.
   Time next_report(Time now, bool busy);
   // Circuits may yet change from `horizon` on.

@@ -51,6 +51,7 @@ RotorReach reach_among(const InstalledTors& installed, TorId src, const std::vec
 Paths::Paths(const Site& site, HostId host)
     : site_(site),
       first_(site.layout.first_tor(host)),
+      barred_(site.fabric.switch_count()),
       installed_(site.fabric.tors),
       router_(site.topology),
       uplinks_(site.layout.tors_of(host).size()),
@@ -68,7 +69,24 @@ void Paths::set_outages(const Outages& outages) {
   outages_ = outages;
   router_.set_outages(outages);
   fans_.clear();
-  if (!same_spines) survey_uplinks();
+  if (same_spines) return;
+  mark_barred_ports();
+  survey_uplinks();
+}
+
+void Paths::mark_barred_ports() {
+  const auto bar = [&](SpineId spine, TorId first, TorId end) {
+    std::vector<bool>& ports = barred_[spine];
+    ports.resize(site_.fabric.tors);
+    std::fill(ports.begin() + first.value, ports.begin() + end.value, true);
+  };
+  for (const SpineId spine : barred_.ids()) {
+    barred_[spine].clear();
+    for (const BrokenLinks::Run& run : outages_.links.on(spine)) bar(spine, run.first, run.end);
+  }
+  for (const Drain& part : outages_.drains.parts) {
+    if (part.spine && part.tor) bar(*part.spine, *part.tor, part.tor->next());
+  }
 }
 
 Paths::Downlinks Paths::downlinks(TorId tor) const {
@@ -138,7 +156,7 @@ std::optional<Paths::Detour> Paths::rotor_detour(TorId src, TorId dst) {
     const SpineId first = spines[choice / slots];
     const TorId relay = site_.topology.rotor_dst(first, choice % slots, src);
     if (relay == kNoTor || relay == dst || outages_.down(relay)) continue;
-    if (outages_.drains.has({.tor = relay}) || outages_.bars(first, src, relay)) continue;
+    if (outages_.drains.has({.tor = relay}) || !works(first, src, relay)) continue;
     if (const auto second = rotor_spine(relay, dst)) return Detour{first, relay, *second};
   }
   return std::nullopt;
@@ -197,13 +215,14 @@ TorId Paths::any_rotor_peer(TorId tor) {
   return peer;
 }
 
-std::vector<std::int64_t> Paths::survey_rotors(TorId tor, const Outages& outages) const {
+std::vector<std::int64_t> Paths::survey_rotors(TorId tor, bool with_barred) const {
   const std::size_t tors = site_.fabric.tors;
   std::vector<std::int64_t> slots_to(tors);
   for (const SpineId spine : working_[SpineKind::kRotor]) {
     for (std::size_t slot = 0; slot < site_.topology.rotor_slots(); ++slot) {
       const TorId dst = site_.topology.rotor_dst(spine, slot, tor);
-      if (dst != kNoTor && !outages.bars(spine, tor, dst)) ++slots_to[(dst.value + tors - tor.value) % tors];
+      if (dst != kNoTor && (with_barred || works(spine, tor, dst)))
+        ++slots_to[(dst.value + tors - tor.value) % tors];
     }
   }
   return slots_to;
@@ -211,7 +230,7 @@ std::vector<std::int64_t> Paths::survey_rotors(TorId tor, const Outages& outages
 
 std::vector<std::int64_t> Paths::slots_unlike(const std::vector<std::int64_t>& usual, TorId tor,
                                               std::span<const TorId> with_outages) const {
-  if (!site_.topology.rotors_generated() || has_own_outage(tor)) return survey_rotors(tor, outages_);
+  if (!site_.topology.rotors_generated() || has_own_outage(tor)) return survey_rotors(tor, false);
   std::vector<std::int64_t> own;
   for (const TorId peer : with_outages) {
     const std::size_t offset = (peer.value + usual.size() - tor.value) % usual.size();
@@ -257,12 +276,12 @@ void Paths::sample_static_routes() {
 
 bool Paths::on_some_rotor(TorId tor) const {
   return std::ranges::any_of(working_[SpineKind::kRotor],
-                             [&](SpineId spine) { return !outages_.bars(spine, tor, tor); });
+                             [&](SpineId spine) { return !is_barred(spine, tor); });
 }
 
 bool Paths::has_own_outage(TorId tor) const {
   return std::ranges::any_of(working_[SpineKind::kRotor],
-                             [&](SpineId spine) { return outages_.bars(spine, tor, tor); });
+                             [&](SpineId spine) { return is_barred(spine, tor); });
 }
 
 // A host that has lost its link to a switch cannot report there. So all hosts take the first of the switches
@@ -306,7 +325,7 @@ void Paths::survey_uplinks() {
   const Rate buffer_allows = fabric.buffer / (cycle / 2);
   TorId tor = first_;
   // Generated rotors give all ToRs the same. A port that is out takes a slot only from those that it serves.
-  const std::vector<std::int64_t> usual_slots = survey_rotors(tor, Outages());
+  const std::vector<std::int64_t> usual_slots = survey_rotors(tor, true);
   const RotorReach usual = reach_of(usual_slots);
   std::vector<TorId> with_outages;
   if (whole_[SpineKind::kRotor] != working_[SpineKind::kRotor]) {

@@ -109,7 +109,7 @@ class Paths {
   [[nodiscard]] std::optional<SpineId> reaching(SpineKind kind, TorId dst,
                                                 std::optional<SpineId> other_than = {}) const;
   // Working slots a cycle, by how much higher the number of the ToR is that they lead to, going round.
-  [[nodiscard]] std::vector<std::int64_t> survey_rotors(TorId tor, const Outages& outages) const;
+  [[nodiscard]] std::vector<std::int64_t> survey_rotors(TorId tor, bool with_barred) const;
   // The same for a ToR that may have other slots than `usual`, and otherwise empty. `with_outages` lists the
   // ToRs that have a rotor port out.
   [[nodiscard]] std::vector<std::int64_t> slots_unlike(const std::vector<std::int64_t>& usual, TorId tor,
@@ -120,14 +120,21 @@ class Paths {
   [[nodiscard]] bool has_own_outage(TorId tor) const;
   void choose_model_spine();
   void survey_uplinks();
+  void mark_barred_ports();
+  [[nodiscard]] bool is_barred(SpineId spine, TorId tor) const {
+    return tor.value < barred_[spine].size() && barred_[spine][tor.value];
+  }
   [[nodiscard]] bool works(SpineId spine, TorId src, TorId dst) const {
-    return !outages_.down(spine) && !outages_.bars(spine, src, dst);
+    return !outages_.down(spine) && !is_barred(spine, src) && !is_barred(spine, dst);
   }
   std::uint32_t draw(std::size_t choices);
 
   const Site& site_;
   TorId first_;
   Outages outages_;
+  // By ToR, the ports that are broken or drained. Empty for a spine that has none. Overload breaks thousands,
+  // and searching the outages for each would add to it.
+  IdVector<SpineId, std::vector<bool>> barred_;
   InstalledTors installed_;
   StaticRouter router_;
   PairCache<StaticFan> fans_;

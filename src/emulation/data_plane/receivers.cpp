@@ -110,7 +110,7 @@ void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traff
   }
 }
 
-void Receivers::paths_changed(Time now, const Paths& paths) {
+void Receivers::paths_changed(Time now, const Paths& paths, bool awaits_links) {
   paths_ = &paths;
   any_dead_ = std::ranges::any_of(
       site_.dead_tors, [&](TorId tor) { return index_of(tor) < dropped_.size() && paths.is_dead(tor); });
@@ -124,11 +124,14 @@ void Receivers::paths_changed(Time now, const Paths& paths) {
   static_delay_ = std::min(note_delay(site_) + on_route, FlowSink::kLatestNote);
   for (std::size_t index = 0; index < dropped_.size(); ++index) {
     const Paths::Downlinks downlinks = paths.downlinks(TorId(first_.value + index));
-    rotors_.resize(index, rounds_.number_at(now), downlinks.rotors * rounds_.length());
-    statics_.resize(index, rounds_.number_at(now), downlinks.statics * rounds_.length());
-    packets_.resize(index, rounds_.number_at(now), downlinks.packet * rounds_.length());
-    downlinks_.resize(index, rounds_.number_at(now),
-                      (downlinks.rotors + downlinks.statics) * rounds_.length());
+    const auto resize = [&, round = rounds_.number_at(now)](CapacityBook& book, Rate rate) {
+      const Bytes each_round = rate * rounds_.length();
+      if (!awaits_links || each_round > book.size(index, round)) book.resize(index, round, each_round);
+    };
+    resize(rotors_, downlinks.rotors);
+    resize(statics_, downlinks.statics);
+    resize(packets_, downlinks.packet);
+    resize(downlinks_, downlinks.rotors + downlinks.statics);
   }
 }
 

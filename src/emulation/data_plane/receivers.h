@@ -28,8 +28,9 @@ class Receivers {
   void lose(Time now, const RelayLoss& loss);
   // Notes what last hops bring, of which flows may have what streams leave.
   void hear(Time now, std::span<const TorRates> rates);
-  // Takes the ToRs' downlinks that work from `paths`, which outlive this.
-  void paths_changed(Time now, const Paths& paths);
+  // Takes the ToRs' downlinks that work from `paths`, which outlive this. While the host `awaits_links`,
+  // they keep what they had, as what was sent over those may yet come.
+  void paths_changed(Time now, const Paths& paths, bool awaits_links = false);
   // For a caller that passes each flow note on only once.
   void expect_no_copies() { notes_.reset(); }
   Time advance(Time now, UplinkPorts::Stall stall);

@@ -30,11 +30,17 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
   const Duration quiet = site_.fabric.control.quiet_after;
   if (now < periodic_sweep_ + quiet && now >= last_stall_.until + quiet)
     known.clock.note(now, frames.sent_at);
-  if (!frames.omits_quiet_hosts && frames.quiet_hosts != known.quiet_hosts) {
-    known.quiet_hosts = std::move(frames.quiet_hosts);
-    known.misses_us = std::ranges::count(known.quiet_hosts, host_) > 0;
+  if (!frames.omits_quiet_hosts && frames.quiet_hosts != known.quiet_hosts.all) {
+    known.quiet_hosts.all = std::move(frames.quiet_hosts);
+    known.misses_us = std::ranges::count(known.quiet_hosts.all, host_) > 0;
     reach_changed_ = true;
   }
+  if (!frames.omits_quiet_hosts && frames.awaited_hosts != known.quiet_hosts.awaited) {
+    known.quiet_hosts.awaited = std::move(frames.awaited_hosts);
+    awaited_hosts_changed_ = reach_changed_ = true;
+  }
+  const std::uint32_t gaps = frames.gaps + links_.gaps(FrameLinks::Peer(spine.value));
+  if (std::exchange(known.gaps, gaps) != gaps && failures_.down(spine)) known.mended_at = now;
   if (frames.silent_spines != known.silent_spines) {
     known.silent_spines = std::move(frames.silent_spines);
     recount_ = recount_ || !drain_use_.drains().empty();
@@ -99,7 +105,7 @@ bool SpineLinks::choose_parts_to_avoid() {
   return outages_ != before;
 }
 
-bool SpineLinks::sweep(Time now) {
+bool SpineLinks::sweep(Time now, Time held_from) {
   const Time ran_at = std::exchange(ran_at_, now);
   if (now < next_sweep_) return false;
   started_at_ = std::min(started_at_, now);
@@ -118,7 +124,8 @@ bool SpineLinks::sweep(Time now) {
   drain_use_.expire(now);
   if (std::exchange(leaves_, false)) announce_leaving(now);
   if (stall == 0s) transit_.expire(now);
-  const bool failures_changed = find_failures(now);
+  const bool failures_changed = find_failures(now, held_from);
+  if (failures_changed) failures_but_stalls_.reset();
   if (!std::exchange(recount_, false) && !failures_changed)
     return (drains_check_.pending() || leaving_check_.pending()) && choose_parts_to_avoid();
   silent_spines_.clear();
@@ -154,23 +161,35 @@ Outages SpineLinks::failures_of_fabric() const {
   return failures;
 }
 
-bool SpineLinks::find_failures(Time now) {
+bool SpineLinks::find_failures(Time now, Time held_from) {
+  const ControlSettings& control = site_.fabric.control;
   bool changed = false;
+  bool awaits = false;
   for (const SpineId spine : spines_.ids()) {
+    const Spine& known = spines_[spine];
     // After a stall of ours, a spine misses us only until our next message has reached it.
-    const bool deaf = spines_[spine].misses_us && now >= woke_at_ + site_.fabric.control.quiet_after;
-    const bool down = deaf || now >= spines_[spine].usable_until;
+    const bool deaf = known.misses_us && now >= woke_at_ + control.quiet_after;
+    const bool silent = deaf || now >= known.usable_until;
+    awaits |= silent && now < known.usable_until + (control.lease - control.quiet_after);
+    const bool down = silent || held_from < known.mended_at;
     changed |= down != failures_.down(spine);
     failures_.spines[spine] = down;
   }
   reach_changed_ |= changed;
-  if (!reach_changed_) return false;
+  changed |= std::exchange(awaits_spines_, awaits) != awaits;
+  if (!reach_changed_) return changed;
   if (now < reach_due_) {
     next_sweep_ = std::min(next_sweep_, reach_due_);
     return changed;
   }
   reach_changed_ = false;
-  changed |= find_broken_links();
+  changed |= find_broken_links(failures_, true);
+  changed |= std::exchange(awaited_hosts_changed_, false);
+  awaits_others_links_ = std::ranges::any_of(spines_.ids(), [&](SpineId spine) {
+    return std::ranges::any_of(spines_[spine].quiet_hosts.awaited, [&](HostId host) {
+      return failures_.links.has(spine, site_.layout.first_tor(host));
+    });
+  });
   // Routing around broken links takes time for each. Overload breaks and mends thousands, and hosts that
   // followed every change would keep it going.
   constexpr Duration kPausePerRun = 50us;
@@ -181,31 +200,43 @@ bool SpineLinks::find_failures(Time now) {
 }
 
 // Each spine is believed about its own links. A host is down once none of our usable spines reaches it.
-bool SpineLinks::find_broken_links() {
+// Returns whether `failures` has changed.
+bool SpineLinks::find_broken_links(Outages& failures, bool with_awaited) const {
   const Layout& layout = site_.layout;
+  const auto missed_at = [&](SpineId spine) {
+    const QuietHosts& quiet = spines_[spine].quiet_hosts;
+    return quiet.all | std::views::filter([&quiet, with_awaited](HostId host) {
+             return with_awaited || !std::ranges::binary_search(quiet.awaited, host);
+           });
+  };
   IdVector<HostId, std::size_t> missed_by(layout.hosts, 0);
   std::size_t usable = 0;
   for (const SpineId spine : spines_.ids()) {
-    if (failures_.down(spine)) continue;
+    if (failures.down(spine)) continue;
     ++usable;
-    for (const HostId host : spines_[spine].quiet_hosts) ++missed_by[host];
+    for (const HostId host : missed_at(spine)) ++missed_by[host];
   }
   bool changed = false;
   for (const HostId host : missed_by.ids()) {
     const bool down = host != host_ && usable > 0 && missed_by[host] == usable;
-    if (down == failures_.down(layout.first_tor(host))) continue;
-    for (const TorId tor : layout.tors_of(host)) failures_.tors[tor] = down;
+    if (down == failures.down(layout.first_tor(host))) continue;
+    for (const TorId tor : layout.tors_of(host)) failures.tors[tor] = down;
     changed = true;
   }
   BrokenLinks broken;
   for (const SpineId spine : spines_.ids()) {
-    if (failures_.down(spine)) continue;
-    for (const HostId host : spines_[spine].quiet_hosts) {
+    if (failures.down(spine)) continue;
+    for (const HostId host : missed_at(spine)) {
       if (host != host_ && missed_by[host] < usable)
         broken.add({spine, layout.first_tor(host), layout.end_tor(host)});
     }
   }
-  return std::exchange(failures_.links, broken) != broken || changed;
+  return std::exchange(failures.links, broken) != broken || changed;
+}
+
+const Outages& SpineLinks::failures_but_stalls() const {
+  if (!failures_but_stalls_) find_broken_links(failures_but_stalls_.emplace(failures_), false);
+  return *failures_but_stalls_;
 }
 
 Time SpineLinks::flush(Time now, Outbox& out) {
@@ -224,7 +255,7 @@ void SpineLinks::describe(Record& record) const {
   for (const SpineId spine : site_.switches()) {
     if (failures_.down(spine) && std::ranges::count(unusable, spine) == 0) unusable.push_back(spine);
     if (drains.has({.spine = spine})) continue;
-    record.ready &= !failures_.down(spine) && std::ranges::all_of(spines_[spine].quiet_hosts, drained);
+    record.ready &= !failures_.down(spine) && std::ranges::all_of(spines_[spine].quiet_hosts.all, drained);
   }
   std::ranges::sort(unusable);
 }

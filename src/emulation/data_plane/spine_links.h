@@ -31,14 +31,17 @@ class SpineLinks final : public UplinkPorts {
   void leave();
   // Whether no transit has come for a while since. True if it is not leaving.
   [[nodiscard]] bool has_left() const { return !leaves_ && transit_.in_use().empty(); }
-  // Queues heartbeats. Returns whether outages() has changed.
-  bool sweep(Time now);
+  // Queues heartbeats. Returns whether anything that UplinkPorts tells of outages has changed. From
+  // `held_from` on, the data plane has yet to settle steps that it held back for the awaited spines.
+  bool sweep(Time now, Time held_from = kNever);
   // Sends what is pending, and returns when to sweep next.
   Time flush(Time now, Outbox& out);
 
   Traffic& traffic_for(SpineId spine) override { return links_.pending(FrameLinks::Peer(spine.value)); }
   [[nodiscard]] const Outages& outages() const override { return outages_; }
   [[nodiscard]] const Outages& failures() const override { return failures_; }
+  [[nodiscard]] const Outages& failures_but_stalls() const override;
+  [[nodiscard]] bool awaits_links() const override { return awaits_spines_ || awaits_others_links_; }
   [[nodiscard]] ClockOffset clock(SpineId spine) const override { return spines_[spine].clock; }
   [[nodiscard]] Stall last_stall() const override { return last_stall_; }
   // Adds the byte accounts and the unusable spines. A host is ready only if every spine reaches every host,
@@ -49,7 +52,11 @@ class SpineLinks final : public UplinkPorts {
  private:
   struct Spine {
     Time usable_until = kLongAgo;
-    std::vector<HostId> quiet_hosts;
+    QuietHosts quiet_hosts;
+    std::uint32_t gaps = 0;  // That either end has found.
+    // When it came back from a silence in which messages were lost. The steps that were held for it meanwhile
+    // must be settled without it.
+    Time mended_at = kLongAgo;
     std::vector<SpineId> silent_spines;
     DrainSet leaving;
     bool misses_us = false;
@@ -58,8 +65,8 @@ class SpineLinks final : public UplinkPorts {
 
   void note_heard(Time now, SpineId spine);
   void set_drains(Time now, const DrainSet& drains);
-  bool find_failures(Time now);
-  bool find_broken_links();
+  bool find_failures(Time now, Time held_from);
+  bool find_broken_links(Outages& failures, bool with_awaited) const;
   [[nodiscard]] Outages failures_of_fabric() const;
   void announce_leaving(Time now);
   bool choose_parts_to_avoid();
@@ -70,6 +77,10 @@ class SpineLinks final : public UplinkPorts {
   IdVector<SpineId, Spine> spines_;
   Outages failures_;
   Outages outages_;
+  mutable std::optional<Outages> failures_but_stalls_;  // Worked out when first needed.
+  bool awaits_spines_ = false;
+  bool awaits_others_links_ = false;
+  bool awaited_hosts_changed_ = false;
   CutOffCheck drains_check_{site_};
   CutOffCheck leaving_check_{site_};
   DrainUse drain_use_;

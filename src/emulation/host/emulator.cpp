@@ -65,7 +65,7 @@ void Emulator::disconnected(Time /*now*/, NodeId peer) {
 Time Emulator::tick(Time now, Outbox& out) {
   missed_ += now - std::min(now, std::exchange(feeders_stay_until_, now + site_.fabric.control.lease));
   follow_orders(now);
-  if (links_.sweep(now)) plane_.outages_changed(now);
+  if (links_.sweep(now, plane_.held_from())) plane_.outages_changed(now);
   const Time horizon = std::min(now, follow_agent());
   while (std::optional<EarlyBatches::Due> due = early_.take(horizon)) {
     tap_.note_flows(due->batch);

@@ -62,7 +62,7 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   if (!is_open(peer)) links_[peer].unsettled_at = now;
   note_heard(now, peer);
   note_acknowledgements(peer, frames);
-  sender.last_sequence = frames.sequence;
+  if (std::exchange(sender.last_sequence, frames.sequence) + 1 != frames.sequence) ++links_[peer].gaps;
   links_[peer].peer = links_[peer].living = frames.sender;
   return true;
 }
@@ -178,10 +178,10 @@ void FrameLinks::drop_pending(Time now, Link& link) {
   ledger_.dropped[cause] += std::exchange(link.pending, {}).bytes();
 }
 
-void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<const SpineId> silent_spines,
+void FrameLinks::flush(Time now, const QuietHosts& quiet_hosts, std::span<const SpineId> silent_spines,
                        Outbox& out) {
-  if (!to_send_.empty() && !std::ranges::equal(quiet_hosts, quiet_hosts_)) {
-    quiet_hosts_.assign(quiet_hosts.begin(), quiet_hosts.end());
+  if (!to_send_.empty() && quiet_hosts != quiet_hosts_) {
+    quiet_hosts_ = quiet_hosts;
     ++quiet_version_;
   }
   to_send_.drain([&](Peer peer) { send(now, peer, silent_spines, out); });
@@ -221,7 +221,7 @@ void FrameLinks::send(Time now, Peer peer, std::span<const SpineId> silent_spine
                       .sequence = ++link.last_sequence,
                       .bytes_before = before.sent,
                       .traffic = std::exchange(link.pending, {}),
-                      .quiet_hosts = lists_quiet_hosts ? quiet_hosts_ : std::vector<HostId>(),
+                      .quiet_hosts = lists_quiet_hosts ? quiet_hosts_.all : std::vector<HostId>(),
                       .unheard = standing.unheard,
                       .passed_on = standing.passed_on,
                       .written_off = standing.written_off,
@@ -232,7 +232,9 @@ void FrameLinks::send(Time now, Peer peer, std::span<const SpineId> silent_spine
                       .heard = before.last_sequence,
                       .asks_answer = awaits_answer,
                       .quiet_version = standing.quiet_version,
-                      .omits_quiet_hosts = !lists_quiet_hosts});
+                      .omits_quiet_hosts = !lists_quiet_hosts,
+                      .awaited_hosts = lists_quiet_hosts ? quiet_hosts_.awaited : std::vector<HostId>(),
+                      .gaps = link.gaps});
   link.told = std::move(standing);
   link.told_at = now;
 }

@@ -10,6 +10,14 @@
 
 namespace heliostat {
 
+// The hosts that a spine cannot reach, as in Frames.
+struct QuietHosts {
+  std::vector<HostId> all;
+  std::vector<HostId> awaited;
+
+  friend bool operator==(const QuietHosts&, const QuietHosts&) = default;
+};
+
 // One end of the emulated links between ToR hosts and spines: who is at the other end, whether it is alive,
 // and the bytes exchanged with each of its boots. Since each message says how many went before it, a receiver
 // counts exactly what the network lost. A peer that dies counts nothing, so what it had not passed on is
@@ -52,8 +60,7 @@ class FrameLinks {
     to_send_.add(peer);
     return links_[peer].pending;
   }
-  void flush(Time now, std::span<const HostId> quiet_hosts, std::span<const SpineId> silent_spines,
-             Outbox& out);
+  void flush(Time now, const QuietHosts& quiet_hosts, std::span<const SpineId> silent_spines, Outbox& out);
 
   // As in Frames. Every peer hears of a change at the next flush.
   void set_leaving(DrainSet leaving);
@@ -62,6 +69,9 @@ class FrameLinks {
   [[nodiscard]] bool is_quiet(Time now, Peer peer) const {
     return now >= links_[peer].heard_at + control_.quiet_after;
   }
+
+  // How often messages from the peer were lost. A link that was silent and shows no gap was only late.
+  [[nodiscard]] std::uint32_t gaps(Peer peer) const { return links_[peer].gaps; }
 
   // Whether the spine has left out a list of quiet hosts that was forgotten here when the link closed.
   [[nodiscard]] bool lacks_quiet_hosts(Peer peer) const { return links_[peer].lacks_quiet_hosts; }
@@ -114,6 +124,7 @@ class FrameLinks {
     Time unsettled_at = kLongAgo;     // When it opened, or we last woke from a long stall.
     std::uint64_t quiet_version = 0;  // Of the list that the host at one end holds.
     bool lacks_quiet_hosts = false;
+    std::uint32_t gaps = 0;
     Traffic pending;
     std::vector<Account> accounts;  // Newest boot last.
   };
@@ -146,7 +157,7 @@ class FrameLinks {
   WorkList<Peer> to_send_;
   DrainRelay relay_;
   DrainSet leaving_;
-  std::vector<HostId> quiet_hosts_;
+  QuietHosts quiet_hosts_;
   std::uint64_t quiet_version_ = 1;
 };
 

@@ -21,15 +21,17 @@ bool HostLinks::admit(Time now, HostId host, Frames& frames) {
   silent_to_[host] = std::move(frames.silent_spines);
   const bool was_deaf = deaf_[host];
   deaf_[host] = frames.unheard;
-  if (frames.unheard && !was_deaf && !std::ranges::binary_search(quiet_, host)) next_sweep_ = kLongAgo;
+  hung_up_[host] = frames.receiver == Incarnation();
+  if (frames.unheard && !was_deaf && !std::ranges::binary_search(quiet_.all, host)) next_sweep_ = kLongAgo;
   note_heard(now, host);
   return true;
 }
 
 void HostLinks::note_heard(Time now, HostId host) {
   heard_at_[host] = now;
-  if (deaf_[host] || !std::ranges::binary_search(quiet_, host)) return;
-  std::erase(quiet_, host);
+  if (deaf_[host] || !std::ranges::binary_search(quiet_.all, host)) return;
+  std::erase(quiet_.all, host);
+  std::erase(quiet_.awaited, host);
   quiet_changed_ = true;
   next_sweep_ = std::min(next_sweep_, now + kWaitForMoreHosts);
 }
@@ -61,12 +63,15 @@ void HostLinks::tell_who_leaves() {
 void HostLinks::sweep(Time now) {
   links_.excuse_stall(now, periodic_sweep_);
   next_sweep_ = periodic_sweep_ = next_multiple(now, links_.sweep_period());
-  std::vector<HostId> quiet;
+  QuietHosts quiet;
   for (const HostId host : layout_.all_hosts()) {
-    links_.sweep(now, FrameLinks::Peer(host.value));
-    if (deaf_[host] || links_.is_quiet(now, FrameLinks::Peer(host.value))) quiet.push_back(host);
+    const FrameLinks::Peer peer(host.value);
+    links_.sweep(now, peer);
+    if (!deaf_[host] && !links_.is_quiet(now, peer)) continue;
+    quiet.all.push_back(host);
+    if (links_.is_open(peer) && !hung_up_[host]) quiet.awaited.push_back(host);
   }
-  silent_to_all_ = silent_to_all_but(quiet);
+  silent_to_all_ = silent_to_all_but(quiet.all);
   quiet_changed_ |= quiet != quiet_;
   quiet_ = std::move(quiet);
   if (!quiet_changed_) return;

@@ -16,6 +16,7 @@ class HostLinks final : public DownlinkPorts {
         quiet_after_(site.fabric.control.quiet_after),
         links_(site, Role::kTor, boot, ledger),
         deaf_(site.layout.hosts),
+        hung_up_(site.layout.hosts),
         silent_to_(site.layout.hosts) {}
 
   // Returns whether the message's traffic may be taken.
@@ -33,7 +34,7 @@ class HostLinks final : public DownlinkPorts {
   Time flush(Time now, Outbox& out);
 
   Traffic& traffic_for(HostId host) override { return links_.pending(FrameLinks::Peer(host.value)); }
-  [[nodiscard]] std::size_t quiet_hosts() const { return quiet_.size(); }
+  [[nodiscard]] std::size_t quiet_hosts() const { return quiet_.all.size(); }
   [[nodiscard]] const FrameLinks& accounts() const { return links_; }
 
  private:
@@ -49,10 +50,11 @@ class HostLinks final : public DownlinkPorts {
   DrainSet leaving_;  // This spine, once it is.
   Time carried_at_ = kLongAgo;
   IdVector<HostId, Time> heard_at_ = IdVector<HostId, Time>(layout_.hosts, kLongAgo);
-  IdVector<HostId, bool> deaf_;  // They are heard, and say that they hear nothing.
+  IdVector<HostId, bool> deaf_;     // They are heard, and say that they hear nothing.
+  IdVector<HostId, bool> hung_up_;  // The link is closed at their end.
   IdVector<HostId, std::vector<SpineId>> silent_to_;
   std::vector<SpineId> silent_to_all_;
-  std::vector<HostId> quiet_;
+  QuietHosts quiet_;
   bool quiet_changed_ = false;  // Since all hosts were told.
   Time told_at_ = kLongAgo;
   Time next_sweep_ = kLongAgo;

@@ -125,6 +125,17 @@ std::string ByteCheck::unsettled() const {
   return {};
 }
 
+void ByteCheck::require_only_overflows() const {
+  for (const auto& [life, books] : books_) {
+    for (const DropCause cause : all_values<DropCause>()) {
+      const ByteCounter dropped = books.record->ledger.dropped[cause];
+      require(cause == DropCause::kBufferOverflow || dropped == ByteCounter(), Check::kBytes,
+              "{} dropped {} bytes as {}, though nodes only stalled", life.node, dropped.value,
+              name_of(cause));
+    }
+  }
+}
+
 void ByteCheck::count_drop_causes() {
   const auto count_if_any = [&](Rare what, DropCause cause) {
     if (std::ranges::any_of(books_, [&](const auto& entry) {

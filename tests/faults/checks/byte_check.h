@@ -22,6 +22,8 @@ class ByteCheck : public Witness {
   [[nodiscard]] std::string unsettled() const;
   // Requires that nothing is unsettled. Every ledger then balances, and so does their sum.
   void count_drop_causes();
+  // For a run in which nothing died and no message was lost.
+  void require_only_overflows() const;
 
  private:
   struct Books {
