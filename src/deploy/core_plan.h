@@ -23,7 +23,8 @@ struct CoreShare {
 };
 
 // The node's share of `cores`. Empty unless this machine has all the nodes and they need most of it: a small
-// cluster gains nothing, and would crowd others that made the same choice.
+// cluster gains nothing, and would crowd others that made the same choice. Nor is there a plan for hundreds
+// of hosts.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores);
 
 // For EventLoop::moderate(). Zero except in a large cluster on one machine, where each

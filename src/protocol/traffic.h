@@ -284,7 +284,7 @@ struct Frames {
   ByteCounter bytes_before;    // All traffic that `sender` has sent to `receiver` before.
   Traffic traffic;
   std::vector<HostId> quiet_hosts;  // From a spine: those that it cannot reach.
-  bool unheard = false;             // From a host: the spine's messages are not arriving.
+  bool unheard = false;             // The receiver's messages are not arriving.
   ByteCounter passed_on;    // The part of `receiver`'s traffic that `sender` has had and no longer holds.
   ByteCounter written_off;  // How far `sender` had got in its traffic when it last took the link for lost.
   Time sent_at;

@@ -260,15 +260,15 @@ def drops_by_time(folder):
 
 @pytest.mark.parametrize("faults, first_ms", [
     (fault(300, "kill", target="tor:20"), 300),
-    # What is sent to a paused host waits for it, so nothing drops until the others give it up, after 250 ms.
-    (fault(300, "pause", target="tor:20") + fault(1500, "resume", target="tor:20"), 550),
+    # What is sent to a paused host waits for it, so nothing drops until the others give it up, after a lease.
+    (fault(300, "pause", target="tor:20") + fault(1500, "resume", target="tor:20"), 1300),
     (fault(300, "isolate", target="tor:20") + fault(340, "heal", target="tor:20"), 300),
     (fault(300, "isolate", target="switch:20") + fault(500, "heal", target="switch:20"), 300),
     ("".join(fault(at, "kill", target=node) for at, node in [(230, "collector:0"), (300, "switch:3"), (300, "tor:3")]),
      300),
 ], ids=["killed", "paused", "briefly isolated", "switch isolated", "several"])
 def test_the_time_series_shows_no_drops_before_their_cause(heliostat, rehearse, tmp_path, faults, first_ms):
-    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.6, "--out", "t.csv")
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", max(0.6, first_ms / 1000 + 0.1), "--out", "t.csv")
     rehearse(tors=64, faults=faults)
     assert 0 < min(time for time, gbps in drops_by_time(tmp_path / "r").items() if gbps > 0) - first_ms <= 60
 

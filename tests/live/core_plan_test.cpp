@@ -44,6 +44,17 @@ TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(59))).loop, ElementsAre(126, 121));
 }
 
+// Bug 4706.
+TEST(CorePlan, LeavesHundredsOfHostsToTheScheduler) {
+  Cluster cluster = cluster_with(4096, node_of(HostId(0)), kLoopback);
+  cluster.site = std::make_shared<Site>(Fabric{.tors = 4096}, Layout{.tors = 4096, .hosts = 865});
+  std::vector<int> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  const CoreShare share = cores_for(cluster, node_of(HostId(0)), cores);
+  EXPECT_THAT(share.loop, IsEmpty());
+  EXPECT_THAT(share.bulk, IsEmpty());
+}
+
 using CorePlanWithDevices = FolderTest;
 
 TEST_F(CorePlanWithDevices, GivesEachSpineACoreForAllItsThreads) {

@@ -97,6 +97,34 @@ TEST(SpineOfManyHosts, SendsLittleMoreThanItsHeartbeatsWhileOneComesAndGoes) {
   EXPECT_LE(take_sent<Frames>(spine.out, node_of(HostId(0))).size(), 2s / fabric.control.heartbeat());
 }
 
+// Bug 4705.
+TEST(SpineOfManyHosts, SendsAHostFewListsWhileTheOthersStartOneByOne) {
+  constexpr int kHosts = 800;
+  Fabric fabric = tiny_fabric();
+  fabric.tors = kHosts;
+  const Site site(fabric, {kHosts, kHosts, 2});
+  Driver spine(make_switch(site, kStaticSpine, {kStart, kSpineBoot}));
+  Frames answer{Incarnation(1), kSpineBoot};
+  std::int64_t lists = 0;
+  std::size_t listed = 0;
+  for (int turn = 1; turn <= 100; ++turn) {
+    ++answer.sequence;
+    spine.deliver(node_of(HostId(0)), answer);
+    for (int host = 1; host <= std::min(turn, 70); ++host)
+      spine.deliver(node_of(HostId(host)), Frames{Incarnation(1), kSpineBoot, answer.sequence});
+    spine.wait(20ms);
+    for (const Frames& told : take_sent<Frames>(spine.out, node_of(HostId(0)))) {
+      answer.heard = told.sequence;
+      answer.quiet_version = told.quiet_version;
+      if (told.omits_quiet_hosts) continue;
+      ++lists;
+      listed = told.quiet_hosts.size();
+    }
+  }
+  EXPECT_LE(lists, 7);
+  EXPECT_EQ(listed, kHosts - 71);
+}
+
 TEST_F(StaticSpine, TellsAHostWhatItHasPassedOnAndNoMore) {
   forwarded();
   send(frames(2, 0));

@@ -32,13 +32,13 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
     known.clock.note(now, frames.sent_at);
   if (!frames.omits_quiet_hosts && frames.quiet_hosts != known.quiet_hosts.all) {
     known.quiet_hosts.all = std::move(frames.quiet_hosts);
-    known.misses_us = std::ranges::count(known.quiet_hosts.all, host_) > 0;
     reach_changed_ = true;
   }
   if (!frames.omits_quiet_hosts && frames.awaited_hosts != known.quiet_hosts.awaited) {
     known.quiet_hosts.awaited = std::move(frames.awaited_hosts);
     awaited_hosts_changed_ = reach_changed_ = true;
   }
+  known.misses_us = frames.unheard;
   const std::uint32_t gaps = frames.gaps + links_.gaps(FrameLinks::Peer(spine.value));
   if (std::exchange(known.gaps, gaps) != gaps && failures_.down(spine)) known.mended_at = now;
   if (frames.silent_spines != known.silent_spines) {

@@ -82,7 +82,7 @@ void FrameLinks::answer(Peer peer) {
 }
 
 void FrameLinks::note_heard(Time now, Peer peer) {
-  if (calls() && is_quiet(now, peer)) answer(peer);  // The spine waits to learn that it is heard.
+  if (is_quiet(now, peer)) answer(peer);  // The peer waits to learn that it is heard.
   links_[peer].heard_at = now;
   links_[peer].excused.reset();
 }
@@ -203,7 +203,7 @@ void FrameLinks::send(Time now, Peer peer, std::span<const SpineId> silent_spine
   link.sent_at = now;
 
   Standing standing{.receiver = link.peer,
-                    .unheard = calls() && is_quiet(now, peer),
+                    .unheard = is_quiet(now, peer),
                     .passed_on = before.passed_on,
                     .written_off = before.written_off,
                     .silent_spines = {silent_spines.begin(), silent_spines.end()},

@@ -6,8 +6,17 @@ namespace {
 // Hosts that start together are announced together.
 constexpr Duration kWaitForMoreHosts = 10ms;
 // Between two announcements. Each goes to every host, so under overload they would make more hosts fall
-// silent. Meanwhile the news rides on heartbeats.
+// silent. Meanwhile bad news rides on heartbeats. That a host has come waits for the next announcement: while
+// a cluster starts there is always one, and every heartbeat would carry the list and draw an answer.
 constexpr Duration kPausePerHost = 500us;
+
+// Whether some host has fallen quiet, or is no longer awaited.
+bool has_bad_news(const QuietHosts& before, const QuietHosts& now) {
+  const auto is_given_up = [&](HostId host) {
+    return std::ranges::binary_search(now.all, host) && !std::ranges::binary_search(now.awaited, host);
+  };
+  return !std::ranges::includes(before.all, now.all) || std::ranges::any_of(before.awaited, is_given_up);
+}
 
 }  // namespace
 
@@ -75,10 +84,12 @@ void HostLinks::sweep(Time now) {
   quiet_changed_ |= quiet != quiet_;
   quiet_ = std::move(quiet);
   if (!quiet_changed_) return;
+  if (has_bad_news(listed_, quiet_)) listed_ = quiet_;
   const Time due = told_at_ + kPausePerHost * static_cast<std::int64_t>(layout_.hosts);
   if (now < due) return void(next_sweep_ = std::min(next_sweep_, due));
   quiet_changed_ = false;
   told_at_ = now;
+  listed_ = quiet_;
   for (const HostId host : layout_.all_hosts()) traffic_for(host);
 }
 
@@ -95,7 +106,7 @@ std::vector<SpineId> HostLinks::silent_to_all_but(std::span<const HostId> quiet)
 
 Time HostLinks::flush(Time now, Outbox& out) {
   if (now >= next_sweep_) sweep(now);
-  links_.flush(now, quiet_, silent_to_all_, out);
+  links_.flush(now, listed_, silent_to_all_, out);
   return next_sweep_;
 }
 

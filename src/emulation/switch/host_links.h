@@ -55,6 +55,7 @@ class HostLinks final : public DownlinkPorts {
   IdVector<HostId, std::vector<SpineId>> silent_to_;
   std::vector<SpineId> silent_to_all_;
   QuietHosts quiet_;
+  QuietHosts listed_;           // What the hosts are told of that.
   bool quiet_changed_ = false;  // Since all hosts were told.
   Time told_at_ = kLongAgo;
   Time next_sweep_ = kLongAgo;
