@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """What each role costs to start, and at rest, when the layout for many machines runs as processes on one.
 
-    bench/start-cost build/heliostat 250              the layout for 250 machines
-    bench/start-cost build/heliostat 1000 --rest-s 10
+    bench/start_cost.py build/heliostat 250              the layout for 250 machines
+    bench/start_cost.py build/heliostat 1000 --rest-s 10
 
-Other options go to `cluster init`. It needs root, for a loopback network of its own. It fails unless the cluster becomes ready, and is still so after the rest.
+Other options go to `cluster init`. It needs root, for a loopback network of its own.
+It fails unless the cluster becomes ready, and is still so after the rest.
 """
 
 import argparse
@@ -51,8 +52,8 @@ def traffic_by_roles(processes: Processes) -> Usage:
             with contextlib.suppress(FileNotFoundError):
                 owners[os.readlink(descriptor)] = name.split(":")[0]
     ends = {}
-    for line in subprocess.run(["ss", "-tineOH", "state", "established"], capture_output=True, text=True).stdout.splitlines():
-        counts = {key: int(value) for key, value in re.findall(r" (ino|segs_out|data_segs_out|bytes_sent):(\d+)", line)}
+    for line in subprocess.check_output(["ss", "-tineOH", "state", "established"], text=True).splitlines():
+        counts = {key: int(count) for key, count in re.findall(r" (ino|(?:data_)?segs_out|bytes_sent):(\d+)", line)}
         ends[tuple(line.split()[2:4])] = owners.get(f"socket:[{counts.pop('ino')}]"), counts
     kinds: Usage = defaultdict(Counter)
     for (local, peer), (role, counts) in ends.items():
@@ -68,8 +69,8 @@ def print_traffic(processes: Processes, span_s: float) -> None:
     print("| At rest | Connections | Packets a second | Of those, with data | kB a second |\n|---|---|---|---|---|")
     for kind, counts in sorted(after.items()):
         grown = counts - before[kind]
-        print(f"| {kind} | {counts['connections']} | {grown['segs_out'] / span:,.0f} | {grown['data_segs_out'] / span:,.0f} "
-              f"| {grown['bytes_sent'] / span / 1000:,.0f} |")
+        print(f"| {kind} | {counts['connections']} | {grown['segs_out'] / span:,.0f} "
+              f"| {grown['data_segs_out'] / span:,.0f} | {grown['bytes_sent'] / span / 1000:,.0f} |")
 
 
 def is_ready(binary: Path, folder: Path, patience_s: int) -> bool:
@@ -86,18 +87,21 @@ def is_ready(binary: Path, folder: Path, patience_s: int) -> bool:
 def measure(binary: Path, folder: Path, processes: Processes, began: float, args: argparse.Namespace) -> bool:
     print(f"{len(processes)} processes were launched in {time.monotonic() - began:.1f} s", flush=True)
     ready = is_ready(binary, folder, args.patience_s)
-    print(f"{'Ready' if ready else 'Not ready'} after {time.monotonic() - began:.1f} s and {packets_sent():,} packets", flush=True)
+    verdict = "Ready" if ready else "Not ready"
+    print(f"{verdict} after {time.monotonic() - began:.1f} s and {packets_sent():,} packets", flush=True)
     start = usage_by_role(processes)
     time.sleep(args.rest_s / 2)
     before, packets, since = usage_by_role(processes), packets_sent(), time.monotonic()
     if args.perf:
         pids = ",".join(str(process.pid) for name, process in processes.items() if name in args.perf_of)
-        subprocess.run(["perf", "record", "-q", "-g", "-F", "1999", "-o", args.perf, "-p", pids, "--", "sleep", str(args.rest_s / 2)])
+        subprocess.run(["perf", "record", "-q", "-g", "-F", "1999", "-o", args.perf, "-p", pids,
+                        "--", "sleep", str(args.rest_s / 2)])
     else:
         time.sleep(args.rest_s / 2)
     after, packets, span = usage_by_role(processes), packets_sent() - packets, time.monotonic() - since
 
-    print("| Role | Processes | Processor seconds to start | Cores at rest | Each, ms a second | Each waited, ms a second | Each woke, a second |")
+    print("| Role | Processes | Processor seconds to start | Cores at rest "
+          "| Each ran, ms a second | Each waited, ms a second | Each woke, a second |")
     print("|---|---|---|---|---|---|---|")
     for role, usage in after.items():
         count, grown = usage["processes"], usage - before[role]
@@ -128,8 +132,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         (folder / "machines").write_text("".join(f"127.1.{n // 250}.{n % 250 + 1}\n" for n in range(args.machines)))
-        subprocess.run([args.binary, "cluster", "init", "machines", "--tors", str(args.tors), *init_options], cwd=folder, check=True,
-                       stdout=subprocess.DEVNULL)
+        subprocess.run([args.binary, "cluster", "init", "machines", "--tors", str(args.tors), *init_options],
+                       cwd=folder, check=True, stdout=subprocess.DEVNULL)
         nodes = tomllib.loads((folder / "heliostat-cluster/cluster.toml").read_text())["nodes"]
         processes: Processes = {}
         began = time.monotonic()
@@ -137,7 +141,8 @@ def main() -> None:
             with (args.log or folder / "log").open("w") as log:
                 for node in (node["name"] for node in nodes if not node.get("spare")):
                     role, number = node.split(":")
-                    processes[node] = subprocess.Popen([args.binary, role, "--id", number], cwd=folder, stdout=log, stderr=log)
+                    processes[node] = subprocess.Popen([args.binary, role, "--id", number],
+                                                       cwd=folder, stdout=log, stderr=log)
             stays = measure(args.binary, folder, processes, began, args)
         finally:
             for process in processes.values():
