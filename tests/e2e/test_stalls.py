@@ -16,16 +16,17 @@ LENGTH_MS = 1500
 
 @pytest.fixture
 def dropped(heliostat, tmp_path):
-    """Rehearses the faults, and returns the causes by which bytes were dropped, in milliseconds of one host's traffic."""
+    """Rehearses the faults, and returns the drops by cause, in milliseconds of one host's traffic."""
 
-    def run(faults, status=0):
+    def run(faults):
         per_ms = GBPS * 10**6 // 8
-        rows = "".join(f"0,{tor},*,{per_ms * LENGTH_MS},{LENGTH_MS * 1000}\n" for tor in range(TORS))
-        hot = "".join(f"0,{tor},{(tor + 17) % TORS},{per_ms * LENGTH_MS // 20},{LENGTH_MS * 1000}\n" for tor in range(TORS))
+        size, length_us = per_ms * LENGTH_MS, LENGTH_MS * 1000
+        rows = "".join(f"0,{tor},*,{size},{length_us}\n" for tor in range(TORS))
+        hot = "".join(f"0,{tor},{(tor + 17) % TORS},{size // 20},{length_us}\n" for tor in range(TORS))
         (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows + hot)
         entry = '[[fault]]\nat_ms = {}\naction = "{}"\ntarget = "{}"\n'
         (tmp_path / "faults.toml").write_text("".join(entry.format(*fault) for fault in sorted(faults)))
-        heliostat("rehearse", "--trace", "t.csv", "--tors", TORS, "--faults", "faults.toml", "--out", "r", status=status)
+        heliostat("rehearse", "--trace", "t.csv", "--tors", TORS, "--faults", "faults.toml", "--out", "r")
         counts = json.loads((tmp_path / "r/summary.json").read_text())["bytes"]
         assert counts["accepted"] == counts["delivered"] + sum(counts["dropped"].values())
         return {cause: count / (per_ms * TORS // len(HOSTS)) for cause, count in counts["dropped"].items() if count}

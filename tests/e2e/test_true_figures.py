@@ -268,7 +268,8 @@ def drops_by_time(folder):
      300),
 ], ids=["killed", "paused", "briefly isolated", "switch isolated", "several"])
 def test_the_time_series_shows_no_drops_before_their_cause(heliostat, rehearse, tmp_path, faults, first_ms):
-    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", max(0.6, first_ms / 1000 + 0.1), "--out", "t.csv")
+    seconds = max(0.6, first_ms / 1000 + 0.1)
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", seconds, "--out", "t.csv")
     rehearse(tors=64, faults=faults)
     assert 0 < min(time for time, gbps in drops_by_time(tmp_path / "r").items() if gbps > 0) - first_ms <= 60
 
