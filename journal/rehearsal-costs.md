@@ -91,8 +91,6 @@ The speed lies between the 0.5 Gb/s that one connection carried and the 2 of a w
 
 ## Charging for each circuit
 
-This is not in the program yet, as two tests stand in its way. It is kept as [a patch](paths/next-placer-circuit-costs.patch).
-
 Rehearsal gave a p99 of 13.7 ms for a `shift` that took 18.0 live. The hops showed that nearly all of the gap lay before the stage. A planner's units are budgets, and the front counts 20 ns for a fit that takes about 70 with cold caches.
 Nothing was charged for storing a row or its peaks, for applying a stage, or for a switch agent's work.
 

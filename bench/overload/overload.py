@@ -1,14 +1,15 @@
 #!/usr/bin/python3
-"""Counts the useful circuits that a slowed planner lights, as demand changes faster and faster.
+"""Counts the useful circuits that a leader lights, and how long lasting pairs wait, as demand changes ever faster.
 
-Each ToR has pairs of 55 to 99 Gb/s that last 20 to 40 ms, beside two that last 400 ms. A circuit is useful if its pair
-has it for 5 ms. The first third of a run is not counted.
+Each ToR has brief pairs of 55 to 99 Gb/s, beside two that last 267 to 533 ms. A circuit is useful if its pair has it
+for 5 ms. The first third of a run is not counted, nor are pairs that its end cuts short.
 """
 
 import argparse
 import collections
 import csv
 import json
+import math
 import os
 import random
 import subprocess
@@ -18,26 +19,28 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-BRIEF_US, LASTING_US, USEFUL_US = 30_000, 400_000, 5_000
+LASTING_US, USEFUL_US = (267_000, 533_000), 5_000
 Need = tuple[int, int, int, int, int]
 Command = subprocess.Popen[bytes]
 
 
-def draw_needs(rng: random.Random, tors: int, per_second: float, length_us: int) -> list[Need]:
+def draw_needs(options: argparse.Namespace, per_second: float, length_us: int) -> list[Need]:
     """Returns (start, src, dst, Gb/s, duration). Each ToR takes its peers in turn, so no pair has two needs at once."""
-    brief = per_second * BRIEF_US / 1e6 / tors
+    rng, tors, gap_us = random.Random(options.seed), options.tors, options.gap_ms * 1000
+    brief_us = [ms * 1000 for ms in options.brief_ms]
+    brief = per_second * (sum(brief_us) + gap_us) / 2e6 / tors
     needs = []
     for src in range(tors):
-        peers = rng.sample([tor for tor in range(tors) if tor != src], tors - 1)
+        peers = [(src + step) % tors for step in rng.sample(range(1, tors), min(tors - 1, 512))]
         lanes = 2 + int(brief + rng.random())
         for lane in range(lanes):
-            mean_us, own = LASTING_US if lane < 2 else BRIEF_US, peers[lane::lanes]
-            start_us = rng.randrange(mean_us)
+            spans_us, own = LASTING_US if lane < 2 else brief_us, peers[lane::lanes]
+            start_us = rng.randrange(sum(spans_us) // 2)
             while start_us < length_us:
-                span_us = min(rng.randrange(mean_us * 2 // 3, mean_us * 4 // 3), length_us - start_us)
+                span_us = min(rng.randrange(*spans_us), length_us - start_us)
                 own.append(own.pop(rng.randrange(len(own) // 2)))
                 needs.append((start_us, src, own[-1], rng.randrange(55, 100), span_us))
-                start_us += span_us
+                start_us += span_us + rng.randint(0, gap_us)
     return sorted(needs)
 
 
@@ -46,17 +49,27 @@ def score(needs: list[Need], circuits_file: Path, length_us: int) -> str:
     with circuits_file.open() as file:
         for row in csv.DictReader(file):
             lit[int(row["src"]), int(row["dst"])].append((int(row["up_us"]), int(row["down_us"])))
-    useful, served, wanted = 0, collections.Counter[str](), collections.Counter[str]()
-    counted = [need for need in needs if need[0] >= length_us / 3]
+    begin_us, end_us = length_us // 3, length_us - 150_000
+    counted = [need for need in needs if begin_us <= need[0] < end_us]
+    useful, waits_ms = 0, []
+    served, wanted = collections.Counter[str](), collections.Counter[str]()
     for start, src, dst, gbps, span in counted:
-        had = min(span, sum(max(0, min(down, start + span) - max(up, start)) for up, down in lit[src, dst]))
-        kind = "lasting" if span > 2 * BRIEF_US else "heavy" if gbps > 88 else "light" if gbps < 66 else "other"
+        parts = [(max(up, start), min(down, start + span)) for up, down in lit.get((src, dst), ())]
+        had = min(span, sum(max(0, down - up) for up, down in parts))
+        kind = "lasting" if span >= 150_000 else "heavy" if gbps > 88 else "light" if gbps < 66 else "other"
         useful += had >= USEFUL_US
         served[kind] += had
         wanted[kind] += span
-    shares = ", ".join(f"{kind} {served[kind] / wanted[kind]:.0%}" for kind in ("heavy", "light", "lasting"))
-    seconds = length_us * 2 / 3e6
-    return f"{len(counted) / seconds:.0f} needs a second, {useful / seconds:.0f} useful; time on a circuit: {shares}"
+        if kind == "lasting":
+            waits_ms.append(min((up - start for up, down in parts if down - up >= USEFUL_US), default=math.inf) / 1e3)
+    shares = ", ".join(f"{kind} {served[kind] / max(wanted[kind], 1):.0%}" for kind in ("heavy", "light", "lasting"))
+    circuits = sum(begin_us <= up < end_us for spans in lit.values() for up, _ in spans)
+    seconds = (end_us - begin_us) / 1e6
+    waits_ms.sort()
+    return (f"{len(counted) / seconds:.0f} needs a second, {circuits / seconds:.0f} circuits,"
+            f" {useful / seconds:.0f} useful; time on a circuit: {shares};"
+            f" lasting pairs wait {waits_ms[len(waits_ms) // 2]:.1f} ms,"
+            f" and {waits_ms[len(waits_ms) * 99 // 100]:.1f} at p99")
 
 
 def play_live(heliostat: Callable[..., Command], options: argparse.Namespace, folder: Path) -> str:
@@ -89,15 +102,17 @@ def measure(options: argparse.Namespace, per_second: float, folder: Path) -> str
         return subprocess.Popen(command, cwd=folder, env=env, stdout=subprocess.PIPE)
 
     length_us = int(options.seconds * 1e6)
-    needs = draw_needs(random.Random(options.seed), options.tors, per_second, length_us)
+    needs = draw_needs(options, per_second, length_us)
     rows = (f"{start},{src},{dst},{gbps * 125 * span},{span}\n" for start, src, dst, gbps, span in needs)
     (folder / "trace.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
     seen = ""
     if options.live:
         seen = play_live(heliostat, options, folder)
     else:
-        (folder / "f.toml").write_text(f"tors = {options.tors}\nrehearsal.planning_step_ns = {20 * options.slower}\n")
-        heliostat(*"rehearse --trace trace.csv --fabric f.toml --out out --threads 1".split()).communicate()
+        costs = f"planning_step_ns = {20 * options.slower}\nhop_us = {options.hop_us}\n"
+        (folder / "f.toml").write_text(f"tors = {options.tors}\n[rehearsal]\n{costs}")
+        words = f"rehearse --trace trace.csv --fabric f.toml --out out --threads 1 --engine {options.engine}"
+        heliostat(*words.split()).communicate()
     return score(needs, folder / "out/circuits.csv", length_us) + seen
 
 
@@ -105,7 +120,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("thousands", nargs="+", type=float, help="brief needs a second, in thousands: one run each")
     parser.add_argument("--live", action="store_true", help="run real processes, not a rehearsal")
-    parser.add_argument("--slower", type=int, default=150, help="how many times the planner is slowed")
+    parser.add_argument("--brief-ms", nargs=2, type=int, default=[20, 40], help="the range of brief pairs' lengths")
+    parser.add_argument("--gap-ms", type=int, default=0, help="the longest pause between a pair and its successor")
+    parser.add_argument("--hop-us", type=int, default=100, help="the delay of a rehearsal's control network")
+    parser.add_argument("--engine", default="full", help="of a rehearsal")
+    parser.add_argument("--slower", type=int, default=50, help="how many times the planner is slowed")
     parser.add_argument("--tors", type=int, default=256)
     parser.add_argument("--seconds", type=float, default=4.5)
     parser.add_argument("--seed", type=int, default=1)

@@ -23,6 +23,7 @@ void DemandRow::assign(const RowView& row) {
   remainder = row.remainder;
   free_buffer = row.free_buffer;
   congested = row.congested;
+  partial = row.partial;
   pairs.resize(row.pairs.size(), boost::container::default_init);
   std::ranges::copy(row.pairs, pairs.data());
 }
@@ -35,8 +36,8 @@ void DemandRows::reserve(std::size_t rows) {
 
 void DemandRows::add(const RowView& row) {
   pairs.insert(pairs.end(), row.pairs.begin(), row.pairs.end());
-  heads.push_back(
-      {row.src, row.remainder, row.free_buffer, static_cast<std::uint32_t>(pairs.size()), row.congested});
+  heads.push_back({row.src, row.remainder, row.free_buffer, static_cast<std::uint32_t>(pairs.size()),
+                   row.congested, row.partial});
 }
 
 bool DemandRows::well_formed() const {

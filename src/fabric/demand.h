@@ -69,6 +69,8 @@ struct RowView {
   Bytes free_buffer;
   std::span<const PairDemand> pairs;  // In rising order of `dst`.
   bool congested = false;             // Its queues have stood for longer than a move takes.
+  // The remainder has heavy pairs, which a ration holds back. So it may be far from evenly spread.
+  bool partial = false;
 
   [[nodiscard]] bool well_formed() const;
 };
@@ -80,9 +82,10 @@ struct DemandRow {
   Bytes free_buffer;
   boost::container::small_vector<PairDemand, kUsualRowEntries> pairs;
   bool congested = false;
+  bool partial = false;
 
   [[nodiscard]] RowView view() const {
-    return {src, remainder, free_buffer, {pairs.data(), pairs.size()}, congested};
+    return {src, remainder, free_buffer, {pairs.data(), pairs.size()}, congested, partial};
   }
   void assign(const RowView& row);
 };
@@ -95,6 +98,7 @@ struct DemandRows {
     Bytes free_buffer;
     std::uint32_t pairs_end = 0;
     bool congested = false;
+    bool partial = false;
   };
 
   std::vector<Head> heads;
@@ -105,11 +109,8 @@ struct DemandRows {
   [[nodiscard]] RowView operator[](std::size_t index) const {
     const Head& head = heads[index];
     const std::size_t first = index == 0 ? 0 : heads[index - 1].pairs_end;
-    return {head.src,
-            head.remainder,
-            head.free_buffer,
-            {pairs.data() + first, head.pairs_end - first},
-            head.congested};
+    return {head.src,       head.remainder, head.free_buffer, {pairs.data() + first, head.pairs_end - first},
+            head.congested, head.partial};
   }
   [[nodiscard]] auto views() const {
     return std::views::iota(std::size_t{0}, size()) |

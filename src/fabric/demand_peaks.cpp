@@ -60,6 +60,7 @@ void DemandPeaks::begin_period(const std::function<bool(TorId)>& is_silent) {
     if (!silent[tor] && tors_[tor].periods_heard < kSpan.count()) ++tors_[tor].periods_heard;
   }
   if (periods_ended_ < kSpan.count()) ++periods_ended_;
+  if (periods_until_whole_ > 0) --periods_until_whole_;
   for (const TorId src : silent.ids()) {
     Totals& totals = periods_[0].totals[src];
     const Totals& last = periods_[1].totals[src];

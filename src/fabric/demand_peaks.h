@@ -42,6 +42,8 @@ class DemandPeaks {
   // The row `after` replaces `before`, of which `uncarried()` had no circuit.
   void note(TorId src, const auto& before, const RowView& after, const auto& uncarried) {
     has_traffic_ = has_traffic_ || !after.pairs.empty() || after.remainder > Rate();
+    if (after.partial) [[unlikely]]
+      periods_until_whole_ = kSpan.count();
     if (const std::size_t wanted = noted_ - filed_ + before.pairs.size(); wanted > queue_.size())
       file(wanted - queue_.size());
     // Which pairs have fallen is hard to predict, so this takes no branch for any.
@@ -73,11 +75,15 @@ class DemandPeaks {
   void note_traffic() { has_traffic_ = true; }
   [[nodiscard]] bool has_traffic() const { return has_traffic_; }
   // Whether the record reaches back a whole span, or to the fabric's start. For one sender, only the time in
-  // which it has reported counts.
-  [[nodiscard]] bool is_complete() const { return !begun_late_ || periods_ended_ == kSpan.count(); }
-  [[nodiscard]] bool is_complete(TorId src) const {
-    return !begun_late_ || tors_[src].periods_heard == kSpan.count();
+  // which it has reported counts. It reaches back only to the last row that held heavy pairs back.
+  [[nodiscard]] bool is_complete() const {
+    return periods_until_whole_ == 0 && (!begun_late_ || periods_ended_ == kSpan.count());
   }
+  [[nodiscard]] bool is_complete(TorId src) const {
+    return periods_until_whole_ == 0 && (!begun_late_ || tors_[src].periods_heard == kSpan.count());
+  }
+  // Whether such a row has come in the present period, so that even the newest rows may lack pairs.
+  [[nodiscard]] bool has_partial_rows() const { return periods_until_whole_ == kSpan.count(); }
   // Whether the ToR has been silent since a moment at which no change was waiting.
   void set_silent_before_waits(TorId tor, bool silent) { tors_[tor].silent_before_waits = silent; }
   [[nodiscard]] bool was_silent_before_waits(TorId tor) const { return tors_[tor].silent_before_waits; }
@@ -129,6 +135,7 @@ class DemandPeaks {
   mutable std::vector<ShortRate> rates_;  // Scratch, by receiver. It is all zeros between calls.
   IdVector<TorId, Tor> tors_;
   std::uint8_t periods_ended_ = 0;  // Up to those of a span.
+  std::uint8_t periods_until_whole_ = 0;
   bool begun_late_ = false;
   bool has_traffic_ = false;
   Time period_ends_ = kLongAgo;

@@ -8,6 +8,7 @@
 #include "base/prefetch.h"
 #include "fabric/demand.h"
 #include "fabric/overflow.h"
+#include "fabric/ration.h"
 #include "protocol/host_orders.h"
 #include "protocol/peer_clock.h"
 #include "protocol/resume.h"
@@ -54,7 +55,8 @@ struct ReportsHeard {
   bool has_orders = false;           // A leader has given the collector orders, which may be the empty ones.
   std::optional<ClockReading> clock;
   bool old_orders = false;   // No leader is known to have given them lately, so they may lack a drain.
-  bool unconfirmed = false;  // As in DemandInterest.
+  bool unconfirmed = false;  // These two are as in DemandInterest.
+  std::optional<Ration> ration;
 };
 
 // A row as a collector or a replica keeps it.
@@ -122,9 +124,10 @@ struct DemandInterest {
   bool unheard = false;              // The collector's updates are not arriving.
   std::optional<HostOrders> orders;  // From a leader.
   std::optional<ClockReading> clock;
-  bool exact = false;        // The leader is judging a restart, so even small changes of rate matter.
-  bool unconfirmed = false;  // Too few switches answer the leader to show that it has not been given up.
-  AcceptedResume resume;     // The latest that the replica knows of.
+  bool exact = false;            // The leader is judging a restart, so even small changes of rate matter.
+  bool unconfirmed = false;      // Too few switches answer the leader to show that it has not been given up.
+  AcceptedResume resume;         // The latest that the replica knows of.
+  std::optional<Ration> ration;  // From a leader that is late.
 };
 
 }  // namespace heliostat

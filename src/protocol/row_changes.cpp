@@ -11,9 +11,10 @@ namespace {
 
 constexpr std::size_t kMostNumberBytes = 10;
 
-// In the two low bits of the remainder's step.
+// In the three low bits of the remainder's step.
 constexpr std::uint64_t kCongested = 1;
 constexpr std::uint64_t kInGrains = 2;
+constexpr std::uint64_t kPartial = 4;
 // In the two low bits of the distance from the last pair's receiver.
 enum PairEdit : std::uint8_t { kEnds, kSendsSteadily, kSendsWithPauses };
 
@@ -84,8 +85,9 @@ void put_row_change(const RowView& before, std::uint64_t earlier, const RowView&
   std::array<char, (2 + 4 * kMaxRowEntries) * kMostNumberBytes> body;  // NOLINT(*-member-init): too large.
   const bool in_grains = (before.free_buffer.value | after.free_buffer.value) % kBufferGrain == 0;
   const auto counted = [&](Bytes free) { return in_grains ? free.value / kBufferGrain : free.value; };
-  char* end = put_number(body.data(), (step_between(before.remainder.value, after.remainder.value) << 2) |
-                                          (in_grains ? kInGrains : 0) | (after.congested ? kCongested : 0));
+  char* end = put_number(body.data(), (step_between(before.remainder.value, after.remainder.value) << 3) |
+                                          (in_grains ? kInGrains : 0) | (after.congested ? kCongested : 0) |
+                                          (after.partial ? kPartial : 0));
   end = put_number(end, step_between(counted(before.free_buffer), counted(after.free_buffer)));
   end = put_pair_edits(end, before.pairs, after.pairs);
   const auto length = static_cast<std::uint64_t>(end - body.data());
@@ -129,7 +131,8 @@ bool apply_row_change(const RowPatch& change, const RowView& before, std::size_t
   const std::uint64_t first = in.next();
   after.src = change.src;
   after.congested = (first & kCongested) != 0;
-  after.remainder = Rate(after_step(start.remainder.value, first >> 2));
+  after.partial = (first & kPartial) != 0;
+  after.remainder = Rate(after_step(start.remainder.value, first >> 3));
   after.free_buffer =
       Bytes(after_step(start.free_buffer.value, in.next(), (first & kInGrains) != 0 ? kBufferGrain : 1));
   after.pairs.clear();

@@ -30,7 +30,8 @@ bool queues_differ(const Fabric& fabric, const RowView& before, const RowView& a
 
 RowChange compare_rows(const Fabric& fabric, const RowView& before, const RowView& after) {
   const Rate spread_step = apart(before.remainder, after.remainder);
-  if (spread_step > fabric.link || queues_differ(fabric, before, after)) return RowChange::kMajor;
+  if (spread_step > fabric.link || before.partial != after.partial || queues_differ(fabric, before, after))
+    return RowChange::kMajor;
 
   const Rate threshold = fabric.planner.threshold(fabric.link);
   RowChange change = spread_step * 4 > before.remainder && spread_step > slight_change(fabric)

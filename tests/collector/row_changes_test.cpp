@@ -12,6 +12,7 @@ constexpr std::size_t kChangedTors = 300;
 DemandRow any_row(Random& random) {
   DemandRow row{TorId(0), Rate(random.between(0, kMaxDemand.value)), Bytes(random.between(0, 1 << 30))};
   row.congested = random.chance(0.5);
+  row.partial = random.chance(0.5);
   for (const TorId dst : id_range<TorId>(1, kChangedTors)) {
     if (!random.chance(dst.value % 16 == 1 ? 0.8 : 0.02)) continue;
     const auto share = static_cast<std::uint8_t>(random.chance(0.8) ? kAlways : random.between(1, kAlways));
@@ -32,8 +33,9 @@ TEST(RowChanges, AChainOfChangesMakesEveryRowExactly) {
     EXPECT_EQ(change.sequence, sequence);
     DemandRow made;
     ASSERT_TRUE(apply_row_change(change, known.view(), kChangedTors, made));
-    ASSERT_TRUE(std::tie(made.src, made.remainder, made.free_buffer, made.pairs, made.congested) ==
-                std::tie(next.src, next.remainder, next.free_buffer, next.pairs, next.congested));
+    ASSERT_TRUE(
+        std::tie(made.src, made.remainder, made.free_buffer, made.pairs, made.congested, made.partial) ==
+        std::tie(next.src, next.remainder, next.free_buffer, next.pairs, next.congested, next.partial));
     known = made;
   }
 }

@@ -70,7 +70,6 @@ def assert_every_byte_is_accounted_for(summary):
     ("drift", 1, "demand_aware.reconfiguration_us = 200\nrehearsal.hop_us = 300"),
     ("drift", 1, "demand_aware.reconfiguration_us = 200\nconsensus.replicas = 1"),
     ("drift", 1, "demand_aware.duplex = true\ndemand_aware.ports = 80"),
-    ("drift", 1, "static.spines = 0\nrotor.spines = 0\npacket.gbps = 1000"),
     ("drift", 1.1, "static.spines = 0\nrotor.spines = 0\npacket.gbps = 1000"),
 ])
 def test_the_engines_agree_on_a_shape(heliostat, rehearse, shape, load, fabric):
@@ -144,6 +143,22 @@ def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, options):
     command = [sys.executable, SEARCH / "engines.py", "--binary", binary, *f"{options} --seeds 1".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
     assert "flows' p99, ms: 0 of 1 missed" in printed, printed
+
+
+def test_the_engines_agree_on_rare_drops_beside_a_packet_network(heliostat, rehearse):
+    """Which few pairs drop changes with a shift of microseconds, so this compares the drops of three traces in all."""
+    fabric = "static.spines = 0\nrotor.spines = 0\npacket.gbps = 1000"
+    dropped = {"full": 0, "fast": 0}
+    for seed in (1, 2, 3):
+        heliostat("trace", "generate", "drift", "--tors", 160, "--seconds", 0.3, "--seed", seed, "--out", "t.csv")
+        full, fast = runs = [rehearse(engine, tors=160, fabric=fabric, out=f"{engine}{seed}") for engine in dropped]
+        assert_every_byte_is_accounted_for(fast)
+        assert {name for name, *_ in misses(full, fast)} <= {"dropped share"}
+        for path, by_full in full["bytes"]["delivered_by_path"].items():
+            assert abs(fast["bytes"]["delivered_by_path"][path] - by_full) < 0.01 * full["bytes"]["delivered"]
+        for engine, run in zip(dropped, runs):
+            dropped[engine] += sum(run["bytes"]["dropped"].values())
+    assert dropped["fast"] == pytest.approx(dropped["full"], rel=0.1)
 
 
 def test_the_engines_agree_on_most_random_mixes(binary):

@@ -9,8 +9,8 @@ import pytest
 
 # Each limit is about 7% above the count. When the planner gets faster, lower it.
 # The second keeps the planner's own units honest: work that it does not count is work that no rehearsal shows.
-LIMITS = {"drift": (7100, 210), "squeeze": (11450, 205), "shift": (2930, 262), "cabled": (2950, 375),
-          "duplex": (15300, 255), "fillers": (29600, 213), "foreseen": (23600, 215)}
+LIMITS = {"drift": (7100, 74), "squeeze": (11450, 72), "shift": (2930, 131), "cabled": (2950, 126),
+          "duplex": (15300, 85), "fillers": (29600, 71), "foreseen": (23600, 72)}
 # In millions. The slowest needs are the last of a burst, and a mean over all needs hides what they wait for.
 # Many pairs of this squeeze are brief, so over 3% of its needs are held down, and wait for the board to catch up.
 BURST_LIMITS = {"squeeze": 9.8, "shift": 3.2, "duplex": 10.5}

@@ -88,7 +88,7 @@ TEST(Overload, APlannerThatKeepsUpServesAllAndSaysNothing) {
 }
 
 TEST(Overload, ASlowOneKeepsItsPlansShortAndServesHeavyAndLastingPairsFirst) {
-  const Churn churn(5us);
+  const Churn churn(1667ns);
   EXPECT_GT(churn.overloaded, 700ms);
   EXPECT_LT(churn.longest_plan, 15ms);
   EXPECT_GE(churn.served_percent(Churn::kHeavy), 75);

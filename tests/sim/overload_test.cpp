@@ -9,7 +9,7 @@ class OverloadedLeader : public Carrying {
   OverloadedLeader() : Carrying(slow_planning()) {}
   static Fabric slow_planning() {
     Fabric fabric = two_of_each_kind();
-    fabric.rehearsal.planning_step = 200us;
+    fabric.rehearsal.planning_step = 67us;
     return fabric;
   }
 
@@ -32,6 +32,24 @@ TEST_F(OverloadedLeader, KeepsItsTermAndSaysSoUntilTheDemandSettles) {
   wait(3s);
   EXPECT_FALSE(leader().second.overloaded);
   EXPECT_EQ(leader().second.term, term);
+}
+
+TEST_F(OverloadedLeader, TakesACircuitInUseOnlyAfterSecondsOfWholeRows) {
+  send({{0, 8, gbps(60)}});
+  int step = 0;
+  const auto churn = [&](Duration span) {
+    for (const Time end = simulator_.now() + span; simulator_.now() < end; wait(5ms))
+      send_ring(1 + (step++ % 7), 8ms);
+  };
+  churn(2s);
+  const int in_use = std::ranges::count(lit(4), circuit(4, 0, 8)) > 0 ? 4 : 5;
+  ASSERT_THAT(lit(in_use), testing::Contains(circuit(in_use, 0, 8)));
+  const SetDrained drain{{.spine = SpineId(in_use)}, true};
+  const OperatorCall& call = start(OperatorCall(replicas_, {RequestId(clients_ + 1), drain}, 1min));
+  churn(1s);
+  wait(2500ms);
+  EXPECT_THAT(lit(in_use), testing::Contains(circuit(in_use, 0, 8)));
+  EXPECT_EQ(end(call).outcome, Outcome::kDone);
 }
 
 }  // namespace

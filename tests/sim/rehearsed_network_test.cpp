@@ -104,6 +104,18 @@ TEST(RehearsedNetwork, DemandRowsCostTheReceiver) {
   EXPECT_EQ(cost.receiver, 20us);
 }
 
+TEST(RehearsedNetwork, TheCircuitsOfACommandCostTheLeaderAndTheSwitch) {
+  const Site site(Fabric{.tors = 8}, Layout::for_one_machine(8));
+  const auto cost_of = [&](std::size_t changes) {
+    return RehearsedNetwork(site, 1).handling(kLeaderNode, kSwitchNode,
+                                              SwitchCommand{.changes = std::vector<Change>(changes)});
+  };
+  EXPECT_EQ(cost_of(0).sender, 6us);
+  EXPECT_EQ(cost_of(0).first, 0us);
+  EXPECT_EQ(cost_of(1000).sender, 86us);
+  EXPECT_EQ(cost_of(1000).first, 250us);
+}
+
 TEST(RehearsedNetwork, MessagesThatComeFasterThanThePaceShareWrites) {
   std::vector<std::int64_t> times =
       arrival_times({.message = 0us, .packet_budget = 25'000}, evenly(10'000, 100));

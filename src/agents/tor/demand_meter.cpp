@@ -60,8 +60,9 @@ Time DemandMeter::advance(Time now) {
   if (in_burst_) take_range_of_burst();
   if (!held_.empty()) return std::max(now, held_.front().end + rules_.period);
   visit_until(now);
-  return std::min(next_reads_.empty() ? kNever : next_reads_.front().at,
-                  std::ranges::min_element(turns_, {}, &Turn::at)->at);
+  name_those_due(now);
+  return std::min({next_reads_.empty() ? kNever : next_reads_.front().at,
+                   std::ranges::min_element(turns_, {}, &Turn::at)->at, gate_.next_due()});
 }
 
 void DemandMeter::take_range_of_burst() {
@@ -173,19 +174,73 @@ bool DemandMeter::update(Source& source, Pair& pair) {
     if (need_log_ != nullptr) log_need(source, pair);
   }
   const Demand before = pair.demand();
-  const Demand after = meters_[pair.meter].demand();
-  if (after == before) return false;
+  Demand after = meters_[pair.meter].demand();
+  if (after == before && meters_[pair.meter].held_back == ShortRate()) return false;
+  const bool is_spread = pair.dst == kAllTors;
+  const Rate circuit = is_spread ? rules_.link : site_.fabric.circuit_rate(tor_of(source), pair.dst);
+  int wanted = after.circuits_wanted(circuit, threshold_);
+  if (!is_spread && !passes_gate(source, pair, after, wanted > 0)) {
+    after = {};
+    wanted = 0;
+  }
   news_from_[&source - sources_.data()] = kLongAgo;
   pair.rate = after.rate;
   pair.share = static_cast<std::uint8_t>(after.share);
-  if (pair.dst == kAllTors) return false;
-  const Rate circuit = site_.fabric.circuit_rate(tor_of(source), pair.dst);
-  const int wanted = after.circuits_wanted(circuit, threshold_);
-  if (wanted != before.circuits_wanted(circuit, threshold_)) return true;
+  if (is_spread) return false;
+  if (const int had = before.circuits_wanted(circuit, threshold_); wanted != had)
+    return wanted > had || !gate_.puts_off_fall(&source - sources_.data());
   if (wanted > 0) return false;
   const auto moved = [&](Demand demand) { return Rate(std::abs((demand.mean() - pair.reported).value)); };
   source.unreported += moved(after) - moved(before);
   return source.unreported >= rules_.link;
+}
+
+// A pair that has a circuit is never held back, or the planner would take that for idle.
+bool DemandMeter::passes_gate(Source& source, const Pair& pair, Demand demand, bool heavy) {
+  PairMeter& meter = meters_[pair.meter];
+  const auto tor = static_cast<std::uint32_t>(&source - sources_.data());
+  const Time now = meter.sampled_until();
+  bool held = heavy && meter.held_back != ShortRate();
+  if (heavy && meter.heavy_since == kNever) {
+    meter.heavy_since = now;
+    held = gate_.is_rationed() && std::ranges::count(source.circuits, pair.dst) == 0 &&
+           gate_.holds({now, tor, pair.dst}, demand.mean());
+  }
+  set_held_back(source, meter, held ? demand.mean() : Rate());
+  if (heavy || meter.heavy_since == kNever) return !held;
+  if (const Time from = gate_.ends(now, tor, std::exchange(meter.heavy_since, kNever)); from != kNever) {
+    for (Pair& other : source.pairs) {
+      if (other.rate == ShortRate() && meters_[other.meter].heavy_since >= from) name_now(source, other);
+    }
+  }
+  return true;
+}
+
+void DemandMeter::set_held_back(const Source& source, PairMeter& meter, Rate mean) {
+  if (const Rate was = std::exchange(meter.held_back, mean); was != mean) {
+    gate_.add_held(&source - sources_.data(), mean - was);
+    news_from_[&source - sources_.data()] = kLongAgo;
+  }
+}
+
+void DemandMeter::name_now(Source& source, Pair& pair) {
+  if (meters_[pair.meter].held_back == ShortRate()) return;
+  set_held_back(source, meters_[pair.meter], Rate());
+  if (update(source, pair)) changed_.add(tor_of(source));
+}
+
+void DemandMeter::name_those_due(Time now) {
+  const auto pair_of = [&](PairGate::Waiter waiter) {
+    return find(TorId(first_.value + waiter.tor), waiter.dst);
+  };
+  gate_.advance(
+      now,
+      [&](PairGate::Waiter waiter) {
+        const Pair* pair = pair_of(waiter);
+        const bool is_same = pair != nullptr && meters_[pair->meter].heavy_since == waiter.since;
+        return is_same ? Rate(meters_[pair->meter].held_back) : Rate();
+      },
+      [&](PairGate::Waiter waiter) { name_now(sources_[waiter.tor], *pair_of(waiter)); });
 }
 
 void DemandMeter::log_need(const Source& source, const Pair& pair) {
@@ -333,11 +388,13 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
       row.remainder += pair.reported;
     }
   }
-  row.remainder = std::clamp(row.remainder, Rate(), kMaxDemand);
+  const Rate held_back = gate_.held_in_row(now, index(src));
+  row.remainder = std::clamp(row.remainder + held_back, Rate(), kMaxDemand);
+  row.partial = held_back > Rate();
   row.congested = congested;
   const bool has_light = source.light_now + source.light_mean > Rate() || source.light_bytes > Bytes();
   news_from_[index(src)] = has_light ? source.light_since + light_span_ : kNever;
-  if (crowded || source.backlog_since != kNever) news_from_[index(src)] = now;
+  if (crowded || row.partial || source.backlog_since != kNever) news_from_[index(src)] = now;
   return row;
 }
 
@@ -369,8 +426,11 @@ DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
 Time DemandMeter::gained_circuit(TorId src, TorId dst) {
   auto& circuits = sources_[index(src)].circuits;
   circuits.push_back(dst);
-  const Pair* pair = find(src, dst);
-  return pair != nullptr ? meters_[pair->meter].needs.meet(std::ranges::count(circuits, dst)) : kNever;
+  Pair* pair = find(src, dst);
+  if (pair == nullptr) return kNever;
+  const Time needed_since = meters_[pair->meter].needs.meet(std::ranges::count(circuits, dst));
+  name_now(sources_[index(src)], *pair);
+  return needed_since;
 }
 
 void DemandMeter::lost_circuit(TorId src, TorId dst) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agents/tor/own_traffic_watch.h"
+#include "agents/tor/pair_gate.h"
 #include "agents/tor/pair_meter.h"
 #include "agents/tor/tor_driver.h"
 #include "base/prefetch.h"
@@ -39,6 +40,8 @@ class DemandMeter : public CounterListener {
   Time advance(Time now);
   // Whether the last advance() did so.
   [[nodiscard]] bool in_burst() const { return in_burst_; }
+  // Call advance() next, as the pairs that it holds back may be due sooner.
+  void follow(const std::optional<Ration>& ration) { gate_.follow(ration); }
 
   // The ToRs at which some pair has come to want a different number of circuits, or the lighter pairs have
   // changed by a link between them.
@@ -65,7 +68,7 @@ class DemandMeter : public CounterListener {
  private:
   static constexpr std::size_t kUsualPairs = 24;
 
-  // As much of a pair as a row needs.
+  // As much of a pair as a row needs. One that a ration holds back looks silent here.
   struct Pair {
     TorId dst;
     std::uint8_t share = kAlways;
@@ -118,6 +121,11 @@ class DemandMeter : public CounterListener {
   void end_sample(Time end, TorId src, Pair& pair);
   // Copies the pair's demand from its meter, and returns whether that is news.
   bool update(Source& source, Pair& pair);
+  // Follows the pair's age, and returns whether it may be named.
+  bool passes_gate(Source& source, const Pair& pair, Demand demand, bool heavy);
+  void set_held_back(const Source& source, PairMeter& meter, Rate mean);
+  void name_now(Source& source, Pair& pair);
+  void name_those_due(Time now);
   void log_need(const Source& source, const Pair& pair);
   void plan_next_visit(TorId src, const Pair& pair);
   void take_turn(Time now, Turn& turn);
@@ -154,6 +162,7 @@ class DemandMeter : public CounterListener {
   std::vector<NeedChange>* need_log_ = nullptr;
   WorkList<TorId> changed_;
   OwnTrafficWatch own_traffic_;
+  PairGate gate_{site_.fabric, sources_.size()};
 };
 
 }  // namespace heliostat

@@ -89,6 +89,8 @@ class PairMeter {
   [[nodiscard]] Time sampled_until() const { return estimate_.seen_until(); }
 
   PairNeeds needs;
+  Time heavy_since = kNever;  // While it wants a circuit.
+  ShortRate held_back;        // Its mean, while a ration keeps it out of the rows.
   std::int16_t logged_due = 0;
   bool awaits_turn = false;
 

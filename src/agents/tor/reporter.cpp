@@ -78,6 +78,7 @@ void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& h
     return;
   }
   connected_ = true;
+  meter_.follow(heard.ration);
   if (hosts_reach_leader(site_)) leader_ = heard.leader;
   give_up_at_ = kNever;
   unanswered_ = kept_back_ = {};

@@ -149,9 +149,9 @@ class Collector final : public Node {
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
       const bool useless = cut_off(now, !reports.rows.empty()) || now > measured_at + row_life_;
-      out.send(node_of(id),
-               ReportsHeard{leader_, useless, orders_for(host), orders_.has_value(),
-                            ClockReading{now, reports.stamp.sent_at}, orders_are_old(now), unconfirmed_});
+      out.send(node_of(id), ReportsHeard{leader_, useless, orders_for(host), orders_.has_value(),
+                                         ClockReading{now, reports.stamp.sent_at}, orders_are_old(now),
+                                         unconfirmed_, ration_});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
@@ -249,6 +249,7 @@ class Collector final : public Node {
     if (interest.leading && std::exchange(exact_, interest.exact) != interest.exact) {
       for (Row& row : rows_) row.minor_change_at = kLongAgo;
     }
+    if (interest.leading || led) ration_ = interest.ration;
     if (interest.orders) {
       // A new drain is judged by the next reports.
       if (!interest.orders->waiting.empty() && (!orders_ || orders_->id != interest.orders->id)) {
@@ -375,7 +376,8 @@ class Collector final : public Node {
   HostSurvey survey_;
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
-  bool exact_ = false;  // These two are as in DemandInterest.
+  bool exact_ = false;  // These three are as in DemandInterest.
+  std::optional<Ration> ration_;
   bool unconfirmed_ = false;
   AcceptedResume resume_;  // As in DemandUpdate.
   Time ordered_at_ = kLongAgo;

@@ -17,7 +17,7 @@ enum class Wait : std::uint8_t {
   kDarkPorts,    // As many loaded ports are dark as the settings allow.
   kReplacement,  // The pair of `darkens` is about to get another circuit.
   kUnheard,      // Some ToR does not report, so its traffic is unknown.
-  kUnwatched,    // The leader started so lately that it may have seen only a lull.
+  kUnwatched,    // The leader started so lately that it may have seen only a lull, or rows were partial.
   kFault,        // `darkens` is out of use, but may soon carry traffic again.
   kSwitchAway,   // The switch does not answer.
   kNoFibre,      // The cabling has no fibre left for it.

@@ -12,6 +12,7 @@
 #include "control/planner/placer/bursts.h"
 #include "control/planner/policy/adaptive.h"
 #include "control/planner/policy/pace.h"
+#include "control/planner/policy/rationing.h"
 
 namespace heliostat::planning {
 namespace {
@@ -50,9 +51,13 @@ class StagedPlanner final : public Planner {
   }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
+    rationing_.note_rows(now, rows);
     bursts_.set_demand(now, rows, may_place_ahead());
   }
-  void observe(Observation observation) override { bursts_.observe(std::move(observation)); }
+  void observe(Observation observation) override {
+    if (const auto* lit = std::get_if<seen::Lit>(&observation)) time_move(*lit);
+    bursts_.observe(std::move(observation));
+  }
   void claim(SharedClaims claims) override {
     bursts_.catch_up();
     const SharedClaims before = std::exchange(claims_, std::move(claims));
@@ -69,14 +74,17 @@ class StagedPlanner final : public Planner {
         {planned_version_, targets_.left(), targets_.steps_left()}, held_, trials_.rests(), restart_.found()};
     progress.sparing.orders_count = claims_->orders_count;
     progress.sparing.room = reroutes_.verdict();
+    progress.ration = rationing_.ration();
     return progress;
   }
 
   Plan plan(Time now) override {
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
-    Effort effort{.now = now, .limit = pace_.work() / 2, .allowed = pace_.work()};
+    Effort effort{
+        .now = now, .limit = pace_.work() / 2, .allowed = pace_.work(), .rationed = rationing_.sheds(now)};
+    board_.move_times().advance(now);
     if (Plan ahead{.began = now}; bursts_.plan(effort, may_place_ahead(), ahead)) {
-      account(effort, ahead);
+      account(effort, kCostOfPlacersWork, ahead);
       return ahead;
     }
     board_.admit_rows(pace_.rows());
@@ -115,14 +123,16 @@ class StagedPlanner final : public Planner {
     trials_.publish();
     plan.stage.blackout =
         !plan.stage.changes.empty() && (plan.stage.blackout || fabric_.planner.by_whole_spines());
-    account(effort, plan);
-    if (board_.rows_wait()) plan.next = now;
+    if (board_.rows_wait()) effort.resume_at(now);
     plan.overloaded = board_.rows_wait() || effort.needs_wait;
+    account(effort, kCostOfBoardsWork, plan);
     return plan;
   }
   // The other policies plan from all rows at once.
   void plan_took(Duration time) override {
-    if (fabric_.planner.policy == Policy::kAdaptive) pace_.note(last_work_, time);
+    if (fabric_.planner.policy != Policy::kAdaptive) return;
+    pace_.note(last_work_, time);
+    rationing_.plan_took(time);
   }
 
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
@@ -146,13 +156,26 @@ class StagedPlanner final : public Planner {
   [[nodiscard]] bool may_place_ahead() const {
     return has_planned_ && planned_version_ == claims_->version && !claims_->paused && !earlier_moves_ &&
            targets_.left() == 0 && claims_->drains.empty() && !restart_.spine() &&
-           unreturned_.stage.changes.empty() && bursts_.new_rows() <= pace_.rows();
+           unreturned_.stage.changes.empty() && !rationing_.sheds(board_.reviewed_at()) &&
+           bursts_.new_rows() <= pace_.rows();
   }
 
-  void account(const Effort& effort, Plan& plan) {
+  void account(const Effort& effort, std::int64_t cost_percent, Plan& plan) {
     last_work_ = effort.work + ((std::exchange(items_, 0) + std::ssize(plan.stage.changes)) / kItemsPerWork);
-    plan.work = static_cast<std::uint64_t>(last_work_);
-    plan.next = effort.next;
+    plan.work = static_cast<std::uint64_t>(last_work_ * cost_percent / 100);
+    if (fabric_.planner.policy == Policy::kAdaptive)
+      rationing_.note_plan(effort.now, std::ssize(plan.stage.changes), board_.rows_wait_since(),
+                           effort.needs_wait);
+    plan.next = std::min(effort.next, rationing_.lapses_at());
+    plan.overloaded = plan.overloaded || rationing_.sheds(effort.now);
+  }
+
+  // The circuits of one message are much alike, so the first stands for all.
+  void time_move(const seen::Lit& news) {
+    if (news.circuits.empty() || !steered(news.circuits.front().spine)) return;
+    const auto [spine, src, dst] = news.circuits.front();
+    if (const Time since = board_.draft().dark_since({index_of(spine), src, dst}); since != kNever)
+      board_.move_times().note_lit(since);
   }
 
   void take(Time now, std::span<const RowView> rows) {
@@ -282,6 +305,7 @@ class StagedPlanner final : public Planner {
     const Time oldest = std::min(
         {targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at(), reroutes_.oldest_wait()});
     peaks_.set_oldest_wait(oldest);
+    rationing_.withhold(oldest < now - board_.flight_time());
     const auto wanted = [this](CrossConnect circuit) {
       const auto& drained = board_.conditions().drained;
       return holds(drained[sender(circuit.src)] | drained[receiver(circuit.dst)], circuit.spine) ||
@@ -389,6 +413,7 @@ class StagedPlanner final : public Planner {
                  {[this](Time now, std::span<const RowView> rows) { take(now, rows); },
                   [this](Observation& news) { std::visit([this](auto& each) { take(each); }, news); }}};
   Pace pace_{fabric_};
+  Rationing rationing_{fabric_, board_.move_times()};
   std::int64_t last_work_ = 0;
   Plan unreturned_;         // What was drafted when a foreign stage came.
   std::int64_t items_ = 0;  // Of input since the last plan.

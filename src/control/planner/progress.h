@@ -4,6 +4,7 @@
 #include "control/planner/held.h"
 #include "control/planner/rests.h"
 #include "fabric/drain.h"
+#include "fabric/ration.h"
 
 namespace heliostat {
 
@@ -33,6 +34,7 @@ struct Progress {
   HeldChanges held;
   Rests rests;
   Sparing sparing;
+  std::optional<Ration> ration;  // What the hosts are to follow.
 };
 
 }  // namespace heliostat

@@ -63,6 +63,14 @@ void Agent::see_queues() {
 void Agent::follow(const CircuitChange& change) {
   const auto [spine, src, dst] = change.circuit;
   change.up ? void(meter_.gained_circuit(src, dst)) : meter_.lost_circuit(src, dst);
+  // A pair that was held back is named once it has a circuit, but no report can leave in the past.
+  if (meter_.has_changed()) changes_due_ = std::max(changes_due_, clock_);
+}
+
+void Agent::follow(const std::optional<Ration>& ration) {
+  if (std::exchange(ration_, ration) == ration) return;
+  meter_.follow(ration);
+  meter_due_ = std::min(meter_due_, clock_);
 }
 
 // A new drain is judged by the next reports.
@@ -156,7 +164,8 @@ void Agent::plan_next_report(Time now, const DemandRow& row) {
   const Tor& tor = state(row.src);
   const Duration since_change = now - tor.changed_at;
   const Duration light_span = longest_counter_gap(site_.fabric);
-  if (since_change < 2 * kLongestRateMemory || row.congested || std::ranges::any_of(row.pairs, is_on_and_off))
+  if (since_change < 2 * kLongestRateMemory || row.congested || row.partial ||
+      std::ranges::any_of(row.pairs, is_on_and_off))
     return report_after(now, row.src);
   const bool settles =
       !meter_.is_settled(row.src) && since_change < 2 * (light_span + site_.fabric.control.report_period);

@@ -39,6 +39,7 @@ class Agent final : private TorQueues {
   void expect(TorId tor) const { meter_.expect(tor); }
   void follow(const CircuitChange& change);
   void follow(const Orders& orders);
+  void follow(const std::optional<Ration>& ration);
 
   [[nodiscard]] Time next_due() const;
   // Adds to both lists.
@@ -125,6 +126,7 @@ class Agent final : private TorQueues {
   std::int64_t repeats_ = 0;
   Time repeats_due_ = kNever;
   bool exact_rates_ = false;
+  std::optional<Ration> ration_;
   std::uint64_t sequence_ = 1;
   DemandRows rows_;  // Scratch.
 };

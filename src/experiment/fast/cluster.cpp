@@ -98,6 +98,7 @@ Result<> Cluster::plan(Window& window) {
   for (Window::OfHost& host : window.hosts) leader_.expect(host.reports);
   HELIO_TRY(leader_.run_until(window.end));
   leader_.orders().take(window.end, window.orders);
+  window.ration = leader_.ration();
   for (const HostId id : hosts_.ids()) switches_.take_changes(window.end, id, window.hosts[id].circuits);
   return {};
 }

@@ -28,7 +28,7 @@ Result<> Cluster::run_ahead(SampleClock samples, const std::function<bool(Record
 }
 
 void Cluster::fill(Batch& batch, SampleClock& samples) {
-  if (leader_.may_try()) return;
+  if (leader_.may_try() || leader_.ration()) return;
   Time until = std::min({now_ + calm_.longest_batch(now_), calm_.next_request(), trace_end_});
   Time first_change = kNever;
   for (const auto& host : hosts_) {

@@ -24,6 +24,7 @@ Result<> Host::meter(Window& window) {
 
 void Host::follow(Window& window) {
   Window::OfHost& own = window.hosts[id_];
+  agent_.follow(window.ration);
   bool restates = false;
   for (const Orders& orders : window.orders) {
     agent_.follow(orders);

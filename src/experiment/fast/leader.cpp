@@ -89,7 +89,7 @@ void Leader::deliver_reports(Time end) {
 
 Time Leader::report_due() const {
   if (inbox_.empty()) return kNever;
-  const Duration reading = costs_.message + costs_.demand_row / 2 * inbox_.front().rows_read;
+  const Duration reading = costs_.message + costs_.demand_row * inbox_.front().rows_read;
   return std::max(read_until_, inbox_.front().arrives) +
          std::chrono::round<std::chrono::microseconds>(reading);
 }
@@ -315,12 +315,14 @@ void Leader::send_to_switches() {
   auto command = commands_.begin();
   const auto send_commands_through = [&](SpineId last) {
     for (; command != commands_.end() && command->spine <= last; ++command)
-      switches_.command(send(), command->prepared_at, command->spine, command->message);
+      switches_.command(send(command->spine, CircuitCosts::of(costs_, command->message)),
+                        command->prepared_at, command->spine, command->message);
   };
   for (const Prepare& prepare : prepares_) {
     send_commands_through(prepare.spine);
-    switches_.prepare(prepare.of->prepares.emplace_back(prepare.spine, send()).second,
-                      prepare.message.circuits);
+    const Time acts_at = send(prepare.spine, CircuitCosts::of(costs_, prepare.message));
+    prepare.of->prepares.emplace_back(prepare.spine, acts_at);
+    switches_.prepare(acts_at, prepare.message.circuits);
   }
   if (!commands_.empty()) send_commands_through(commands_.back().spine);
   commands_.clear();
@@ -329,11 +331,16 @@ void Leader::send_to_switches() {
 
 void Leader::send_rests() {
   for (auto& [to, message] : rests_.messages)
-    switches_.rest(send(), SpineId(to.index), std::get<SwitchRest>(std::move(message)));
+    switches_.rest(send(SpineId(to.index), {}), SpineId(to.index), std::get<SwitchRest>(std::move(message)));
   rests_.messages.clear();
 }
 
 Time Leader::send() { return (free_at_ += costs_.message) + costs_.hop; }
+
+Time Leader::send(SpineId spine, CircuitCosts circuits) {
+  free_at_ += circuits.leader;
+  return switch_free_at_[spine] = std::max(switch_free_at_[spine], send()) + circuits.agent;
+}
 
 Record Leader::record(Time now) {
   return {.incarnation = kBoot,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "experiment/fast/circuit_costs.h"
 #include "experiment/fast/collectors.h"
 #include "experiment/fast/drain_orders.h"
 #include "experiment/fast/log_disk.h"
@@ -38,6 +39,8 @@ class Leader final : private Proposer {
     demand_.note_overflow(host, {kBoot, ++overflows_heard_}, overflow);
   }
 
+  // While there is one, the hosts must hear of it after each window.
+  [[nodiscard]] std::optional<Ration> ration() const { return demand_.ration(); }
   DrainOrders& orders() { return orders_; }
   // Takes the events since the last call.
   Record record(Time now);
@@ -85,6 +88,8 @@ class Leader final : private Proposer {
   void send_rests();
   // Returns when the message arrives.
   Time send();
+  // The same to a switch. Returns when that can act on it.
+  Time send(SpineId spine, CircuitCosts circuits);
 
   const Site& site_;
   const RehearsalSettings& costs_;
@@ -116,6 +121,7 @@ class Leader final : private Proposer {
   std::vector<Command> commands_;
   std::vector<Prepare> prepares_;
   Time free_at_ = kLongAgo;
+  IdVector<SpineId, Time> switch_free_at_{site_.fabric.spine_count(), kLongAgo};
   Time plan_due_ = elected_at_;
   Time forecast_due_ = kNever;
   Time clock_ = elected_at_;  // The last `end`.

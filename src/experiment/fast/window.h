@@ -31,6 +31,7 @@ struct Window {
   bool all_hosts_busy = false;
   bool ends_warm_up = false;  // Its records then have each ToR's totals, as the last ones do.
   std::vector<Orders> orders;
+  std::optional<Ration> ration;  // For the hosts to follow from the next window on.
   IdVector<HostId, OfHost> hosts;
   Record leader;
 };

@@ -20,6 +20,7 @@ class Conditions {
   struct Handling {
     Duration sender{};
     Duration receiver{};
+    Duration first{};  // The receiver needs this before it can act, and later messages on the link wait too.
   };
 
   explicit Conditions(const RehearsalSettings& settings) : settings_(settings) {}

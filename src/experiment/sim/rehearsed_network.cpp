@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "control/controller/state/stored_form.h"
+#include "experiment/fast/circuit_costs.h"
 #include "experiment/sim/digest.h"
 #include "protocol/report_stream.h"
 #include "protocol/row_changes.h"
@@ -45,11 +46,18 @@ Conditions::Delays RehearsedNetwork::carry(Time now, NodeId from, NodeId to, con
 }
 
 Conditions::Handling RehearsedNetwork::handling(NodeId from, NodeId to, const Message& message) const {
-  if (with_client(from, to) || is_raft_upkeep(message)) return {};
+  // A replayed schedule brings no rations, and must light its circuits at the same times all the same.
+  const bool is_interest = std::holds_alternative<DemandInterest>(message);
+  if (with_client(from, to) || is_raft_upkeep(message) || is_interest) return {};
   const auto whole = [](Duration span) { return std::chrono::round<std::chrono::microseconds>(span); };
-  // A replica only stores a row. A collector also compares it, and writes it out for each replica.
-  const Duration row = to.role == Role::kController ? settings().demand_row / 2 : settings().demand_row;
-  return {whole(settings().message), whole(settings().message + row * demand_rows_in(message))};
+  CircuitCosts circuits;
+  if (const auto* prepare = std::get_if<SwitchPrepare>(&message))
+    circuits = CircuitCosts::of(settings(), *prepare);
+  if (const auto* command = std::get_if<SwitchCommand>(&message))
+    circuits = CircuitCosts::of(settings(), *command);
+  return {.sender = whole(settings().message) + circuits.leader,
+          .receiver = whole(settings().message + settings().demand_row * demand_rows_in(message)),
+          .first = circuits.agent};
 }
 
 Duration RehearsedNetwork::transfer(NodeId from, NodeId to, Bytes size) const {

@@ -73,7 +73,7 @@ Time VirtualLinks::write(Time free_at, NodeId to, Link& link) {
     const Duration transfer = conditions_.transfer(owner_, to, size);
     if (transfer > 0ns) sending_until_ = std::max(sending_until_, free_at) + transfer;
     const Time sent = transfer > 0ns ? on_whole_microsecond(sending_until_) : free_at;
-    link.held_until = std::max(link.held_until, sent + jitter);
+    link.held_until = std::max(link.held_until, sent + jitter) + handling.first;
     post(link.held_until, to, std::move(message), handling.receiver, transfer);
   }
   link.queued.clear();

@@ -31,7 +31,7 @@ struct RehearsalSettings {
     key("disk_jitter_us", self.disk_jitter, 0us, 1s, "Mean of a random delay that is added to each sync");
     key("message_us", self.message, 0us, 1ms, "Time that a process takes to send or to receive a message");
     key("demand_row_ns", self.demand_row, 0ns, 100us,
-        "Further time for each demand row that a collector receives; a replica takes half");
+        "Further time for each demand row that a collector or a replica receives");
     key("planning_step_ns", self.planning_step, 0ns, 1ms, "Time charged for each unit of a planner's work");
     key("tor_hosts", self.tor_hosts, 0, 1024,
         "Number of ToR host processes; 0 for as many as on one machine");

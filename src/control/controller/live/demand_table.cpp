@@ -244,6 +244,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
   peaks_.advance(now, [&](TorId tor) { return stale(site_.layout.host_of(tor)); });
   find_dead_spines(now);
   set_faults(list_faults());
+  const std::optional<Ration> told = std::exchange(ration_, ration());
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
     Source& source = collectors_[index];
     const bool silent = !hears(now, index);
@@ -252,12 +253,12 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
     // One that has restarted passes nothing on until it is asked.
     if (silent) pause = control_.report_period;
     if (wants_whole) pause = (control_.stale_after / 2) + distance_.get();
-    if (now < source.asked_at + pause && !role_changed) continue;
+    if (now < source.asked_at + pause && !role_changed && ration_ == told) continue;
     source.asked_at = now;
     out.send({Role::kCollector, index},
              DemandInterest{leading, wants_whole, silent,
                             leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt,
-                            ClockReading{now, source.sent_at}, exact_, unconfirmed_, resume_});
+                            ClockReading{now, source.sent_at}, exact_, unconfirmed_, resume_, ration_});
   }
   return next_sweep_;
 }

@@ -59,6 +59,10 @@ class DemandTable {
   // The latest that it has heard of, from a collector or otherwise. It tells the collectors.
   [[nodiscard]] AcceptedResume last_resume() const { return resume_; }
   void want_exact_rates(bool exact);  // As in DemandInterest.
+  // What the planner asks of the hosts, which the collectors are told at the next sweep.
+  [[nodiscard]] std::optional<Ration> ration() const {
+    return planner_ != nullptr ? planner_->progress().ration : std::nullopt;
+  }
   [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
   // This process may have read the cluster's folder before that listed any.
   [[nodiscard]] bool has_real_tors() const { return site_.real_tors || heard_real_tor_; }
@@ -190,6 +194,7 @@ class DemandTable {
   bool heard_real_tor_ = false;
   AcceptedResume resume_;
   bool exact_ = false;
+  std::optional<Ration> ration_;  // As the collectors were last told.
   Time next_sweep_ = kLongAgo;
   Time first_sweep_ = kNever;     // The silence of a host that was never heard counts from here.
   Time in_touch_since_ = kNever;  // With a leader and a collector.

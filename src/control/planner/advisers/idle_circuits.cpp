@@ -103,16 +103,19 @@ void IdleCircuits::expire(Queue<CrossConnect>& queue, Effort& effort) {
 
 // A switch turns a mirror ahead of its stage only on a port that is empty in the committed wiring.
 void IdleCircuits::age_emptied(Effort& effort) {
-  constexpr std::size_t kAhead = 16;
+  constexpr std::ptrdiff_t kAhead = 16;
   for (const Port port : board_.findings().emptied) emptied_.emplace_back(effort.now, port);
   board_.findings().emptied.clear();
   const Duration committed_after = board_.flight_time() / 2;
   std::int64_t aged = 0;
-  for (; !emptied_.empty() && emptied_.front().first + committed_after <= effort.now;
-       emptied_.pop_front(), ++aged) {
-    if (emptied_.size() > kAhead) board_.ports().prefetch(emptied_[kAhead].second.side);
-    board_.age_emptied(emptied_.front().second);
+  auto later = emptied_.begin() + std::min(kAhead, std::ssize(emptied_));
+  for (const auto& [since, port] : emptied_) {
+    if (since + committed_after > effort.now) break;
+    if (later != emptied_.end()) board_.ports().prefetch(later++->second.side);
+    board_.age_emptied(port);
+    ++aged;
   }
+  emptied_.erase(emptied_.begin(), emptied_.begin() + aged);
   effort.work += aged / (2 * kItemsPerWork);
   if (!emptied_.empty())
     effort.resume_at(next_multiple(emptied_.front().first + committed_after, kIdleSweepPeriod));

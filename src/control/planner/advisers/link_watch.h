@@ -17,6 +17,9 @@ class LinkWatch {
     if (board_.spines() == 0) return kNever;  // No circuit could relieve what a look found.
     return changes() == changes_seen_ && survey_.receivers.empty() ? kNever : rested_at_;
   }
+  // A look takes the remainders to be evenly spread, and one step of it can outlast several whole plans. So
+  // there is none while a ration holds pairs back.
+  void put_off(Time now) { rested_at_ = std::max(rested_at_, now + board_.flight_time()); }
   // A whole look can take as long as a dark time, so each call does one step, and new needs go in between.
   void look(Effort& effort) {
     constexpr int kFlightsBetweenLooks = 4;

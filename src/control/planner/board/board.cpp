@@ -85,8 +85,8 @@ Rate Board::total_traffic() const {
 
 void Board::admit_rows(std::size_t most) {
   for (; !line_.empty() && unreviewed_.size() < most; line_.pop_front()) {
-    in_line_[line_.front()] = 0;
-    mark(line_.front());
+    in_line_[line_.front().first] = 0;
+    mark(line_.front().first);
   }
   marks_at_once_ = line_.empty() ? most : 0;
 }

@@ -8,6 +8,7 @@
 
 #include "base/work_list.h"
 #include "control/planner/board/draft.h"
+#include "control/planner/board/move_times.h"
 #include "control/planner/board/working_parts.h"
 #include "control/planner/demand/rows.h"
 #include "control/planner/terms/conditions.h"
@@ -53,6 +54,9 @@ class Board {
   [[nodiscard]] std::int64_t burst() const { return std::max<std::int64_t>(std::ssize(rows_) / 16, 256); }
   // From a stage until its circuits should be lit.
   [[nodiscard]] Duration flight_time() const { return flight_time_; }
+  // The same as it has lately been measured, which is never less.
+  [[nodiscard]] Duration move_time() const { return move_times_.usual(); }
+  [[nodiscard]] MoveTimes& move_times() { return move_times_; }
   // Every plan begins with a review, so this is the time of the one in hand.
   [[nodiscard]] Time reviewed_at() const { return reviewed_at_; }
   [[nodiscard]] const Row& row(TorId src) const { return rows_[src]; }
@@ -177,11 +181,12 @@ class Board {
   // past the limit for one plan, the sender waits in line.
   void mark_in_turn(TorId src) {
     if (unreviewed_.size() < marks_at_once_) return mark(src);
-    if (std::exchange(in_line_[src], 1) == 0) line_.push_back(src);
+    if (std::exchange(in_line_[src], 1) == 0) line_.emplace_back(src, reviewed_at_);
   }
   // Sets that limit, and marks the senders that have waited longest, up to it.
   void admit_rows(std::size_t most);
   [[nodiscard]] bool rows_wait() const { return !line_.empty(); }
+  [[nodiscard]] Time rows_wait_since() const { return line_.empty() ? kNever : line_.front().second; }
   [[nodiscard]] bool has_news() const { return !unreviewed_.empty(); }
   [[nodiscard]] std::size_t marked() const { return unreviewed_.size(); }
   // Prices the ports of every marked sender, and finds its needs.
@@ -289,6 +294,7 @@ class Board {
   WorthScale scale_;
   Worth threshold_;
   Duration flight_time_;
+  MoveTimes move_times_{flight_time_};
   Time unsure_until_ = kLongAgo;  // Circuits that an earlier planner staged may still be dark.
   Time reviewed_at_ = kLongAgo;
   bool guess_drafted_ = false;
@@ -304,7 +310,7 @@ class Board {
   IdVector<TorId, std::uint8_t> reviews_;
   IdVector<Side, std::uint8_t> watched_;
   WorkList<TorId> unreviewed_;
-  std::deque<TorId> line_;
+  std::deque<std::pair<TorId, Time>> line_;  // With about when each joined it.
   IdVector<TorId, std::uint8_t> in_line_ = IdVector<TorId, std::uint8_t>(fabric_.tors);
   std::size_t marks_at_once_ = kAllRows;
   std::set<Port> reported_failed_;  // On a duplex fabric, either port of a ToR fails both.

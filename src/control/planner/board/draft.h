@@ -61,6 +61,11 @@ class Draft {
   [[nodiscard]] Duration age(Time now, CrossConnect circuit) const {
     return holds(drafted(circuit.src), circuit.spine) ? 0s : now - slot(circuit.src, circuit.spine).time();
   }
+  // When the circuit was staged, if it is not known to be lit. Otherwise kNever.
+  [[nodiscard]] Time dark_since(CrossConnect circuit) const {
+    const bool is_dark = !holds(senders_[circuit.src].confirmed, circuit.spine) && staged(circuit);
+    return is_dark ? slot(circuit.src, circuit.spine).time() : kNever;
+  }
   // Circuits that were staged for traffic, and are not lit yet.
   [[nodiscard]] std::int64_t awaited() const { return awaited_; }
 

@@ -224,16 +224,20 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   board_.review(effort);
   freed_ += board_.findings().idled.size() - idled_before;
   std::vector<Need>& found = board_.findings().needs;
+  std::size_t held_down = 0;
   // A review lists the needs of one pair together.
   for (auto need = found.begin(), end = need; need != found.end(); ++need) {
     while (end != found.end() && end->pair == need->pair) ++end;
     // A port that looks spare may be that of a pair in a pause. So staging judges what replaces a drained
     // circuit.
-    if (ledger_.wait_to_connect(need->pair) == 0s && !board_.on_drained_port(need->pair) &&
-        !staging_.was_spared(need->pair) &&
-        !(ledger_.bars().any_short() && moves_in_waves(board_, ledger_.bars(), need->pair.src)))
+    if (ledger_.wait_to_connect(need->pair) > 0s) {
+      ++held_down;
+    } else if (!board_.on_drained_port(need->pair) && !staging_.was_spared(need->pair) &&
+               !(ledger_.bars().any_short() && moves_in_waves(board_, ledger_.bars(), need->pair.src))) {
       queue_.push(*need, backlog_.priority(*need, static_cast<int>(end - need - 1)));
+    }
   }
+  if (!found.empty()) leaves_most_ = 2 * held_down > found.size();
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall
   // idle.
   const bool burst = std::ssize(found) >= board_.burst() &&

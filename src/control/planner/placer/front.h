@@ -18,6 +18,8 @@ class Front {
   // Returns how many needs it met.
   std::int64_t advance(Effort& effort);
   [[nodiscard]] bool behind() const { return !queue_.empty() || swaps_held_at_ != kNever; }
+  // Whether most of the latest needs may be brief, and so are left to the advisers, who know their ages.
+  [[nodiscard]] bool leaves_most() const { return leaves_most_; }
 
  private:
   // Moving `blocker` to `spine` frees its own for a need.
@@ -51,6 +53,7 @@ class Front {
   std::vector<std::pair<Need, Time>> blocked_;
   std::vector<Need> on_slow_spines_;  // Of this turn.
   std::size_t freed_ = 0;
+  bool leaves_most_ = false;
   std::size_t rows_of_burst_ = 0;
   Time swaps_held_at_ = kNever;
   Time guesses_yield_at_ = kNever;  // To some blocked need.

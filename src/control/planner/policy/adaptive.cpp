@@ -15,6 +15,7 @@ bool Adaptive::draft(Effort& effort) {
   if (met >= board_.burst() || front_.behind() || board_.rows_wait()) {
     put_off_at_ = std::min(put_off_at_, effort.now);
     effort.resume_at(effort.now);
+    effort.needs_wait = effort.needs_wait || front_.leaves_most();
     if (effort.now < put_off_at_ + board_.flight_time() / 2) return false;
   }
   put_off_at_ = kNever;
@@ -23,8 +24,10 @@ bool Adaptive::draft(Effort& effort) {
     board_.wake_all();
     if (ledger_.margins().smallest()) balancer_.look_again(effort);
   }
+  if (effort.rationed) links_.put_off(effort.now);
   idle_.advance(effort);
   advise(effort);
+  if (front_.leaves_most() && most_pressing(effort.now) <= kServe) effort.needs_wait = true;
   effort.resume_at(
       effort.spent() || front_.behind()
           ? effort.now
@@ -60,7 +63,7 @@ void Adaptive::begin_round(Time now) {
   ledger_.begin_round();
 }
 
-bool Adaptive::has_work(Task task, Time now) const {
+[[gnu::always_inline]] inline bool Adaptive::has_work(Task task, Time now) const {
   switch (task) {
     case kBook:
       return ledger_.in_round() || board_.has_news() || !board_.findings().changed.empty();
@@ -88,6 +91,7 @@ bool Adaptive::has_work(Task task, Time now) const {
 // The tasks after kBook wait until the ledger has booked the auction's moves.
 Adaptive::Task Adaptive::most_pressing(Time now) const {
   if (ledger_.in_round()) return kBook;
+#pragma GCC unroll 10
   for (const Task task :
        {kPriceIdle, kOffer, kServe, kBook, kBars, kTrade, kBalance, kWatch, kRepack, kFill}) {
     if (has_work(task, now)) return task;

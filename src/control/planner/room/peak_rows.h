@@ -33,6 +33,7 @@ class PeakRows {
   // As in DemandPeaks. Where a record is not complete, a low peak is no sign of room.
   [[nodiscard]] bool is_complete() const { return peaks_.is_complete() || is_unused(); }
   [[nodiscard]] bool is_complete(TorId src) const { return peaks_.is_complete(src) || is_unused(); }
+  [[nodiscard]] bool has_partial_rows() const { return peaks_.has_partial_rows(); }
   // The same for a change that any sender may need, heard or not. That the others have had no traffic says
   // nothing of one that is silent.
   [[nodiscard]] bool is_known(TorId src) const {

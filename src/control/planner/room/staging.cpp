@@ -245,7 +245,8 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
   const auto fits_now = [&] { return present.victims.empty() || has_room(for_now(), present); };
   // Traffic that is being dropped does not wait for traffic that may return.
   const auto relieves = [&] { return present.gainer && loses_traffic(*present.gainer); };
-  if (takes_unwatched(move, order.asked_at) && !order.follows_own_step && !relieves())
+  const bool goes_by_present = order.follows_own_step && !peaks_.has_partial_rows();
+  if (takes_unwatched(move, order.asked_at) && !goes_by_present && !relieves())
     return refuse(Wait::kUnwatched);
   const std::vector<Victim> victims = find_victims_at_peak(move, order.asked_at);
   const bool can_light = move.back().dst == kNoTor || !faults_.is_broken(move.back());

@@ -15,7 +15,8 @@ struct Effort {
   std::int64_t allowed = 0;  // For the whole call, but for overheads.
   Time next = kNever;
   bool urgent = false;      // Something was drafted that must not wait for the work that is left.
-  bool needs_wait = false;  // There was no time even to look at some that are over the threshold.
+  bool rationed = false;    // The hosts hold pairs back, since the planner is short of time.
+  bool needs_wait = false;  // Some that are over the threshold were left for lack of time.
 
   [[nodiscard]] bool spent() const { return work >= limit; }
   void resume_at(Time when) { next = std::min(next, std::max(when, now)); }
@@ -27,6 +28,10 @@ struct Effort {
 };
 
 inline constexpr Duration kTimePerWork = 20ns;
+// What a unit takes in a live leader, in percent of that. There the caches are cold, and rows bring work that
+// no budget counts. Rehearsals charge by these. See journal/rehearsal-costs.md.
+inline constexpr std::int64_t kCostOfBoardsWork = 300;
+inline constexpr std::int64_t kCostOfPlacersWork = 150;
 
 // What each step costs, as planner_bench measures it.
 inline constexpr std::int64_t kWorkPerRow = 3;
