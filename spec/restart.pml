@@ -13,8 +13,9 @@
  *
  * A vote or an acknowledgement is written straight into its receiver's tally, and acted on in a later step. So
  * it can be counted long after its sender has restarted and forgotten it, as a message in flight can.
- * Pre-votes only rule elections out, so any replica may campaign at any time. Membership is fixed here; see
- * members.pml. An old disk holds a prefix of the current log and any earlier term that fits it.
+ * Pre-votes only rule elections out, and turns only delay them, so any replica may campaign at any time, in any
+ * order. Membership is fixed here; see members.pml.
+ * An old disk holds a prefix of the current log and any earlier term that fits it.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */

@@ -15,10 +15,11 @@ struct Reach {
   std::uint8_t straggling_percent = 0;  // Of their answers, those that came late as if sent a second time.
   std::uint8_t resent_percent = 0;      // Of their round trips, those in which a kernel did send one twice.
   Duration stalled{};                   // For how long the replica itself kept standing still in a second.
+  Duration lost{};                      // The same over longer, beyond what is harmless. See own_stalls.h.
 
   [[nodiscard]] bool well_formed() const {
     return delay >= 0s && delay <= 24h && straggling_percent <= 100 && resent_percent <= 100 &&
-           stalled >= 0s && stalled <= 24h;
+           stalled >= 0s && stalled <= 24h && lost >= 0s && lost <= 24h;
   }
 };
 
@@ -35,8 +36,8 @@ struct ConnectionState {
 struct Echo {
   Time asked_at;  // By the clock of the replica that asks.
   bool is_answer = false;
-  // In a leader's question to a voter: the leader's own, if it wants the voter's. In the answer: the voter's
-  // worst of the last second, once it has tried its links for long enough.
+  // In a leader's question to a voter: the leader's own, if it wants the voter's. In an answer to any
+  // replica: the voter's worst of the last second, once it has tried its links for long enough.
   std::optional<Reach> reach;
   std::optional<ConnectionState> connection;  // The transports add it to an answer.
 

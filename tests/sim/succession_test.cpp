@@ -1,4 +1,6 @@
 // A leader that is cut off from switches or collectors, while its followers are not.
+#include "base/random.h"
+#include "protocol/generation.h"
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -86,7 +88,87 @@ class SucceedingDespiteStalls : public Carrying {
       wait(33ms);
     }
   }
+  // Stops each replica for 5 to 60 ms at a time, so that it loses the share of its time that `percent_of`
+  // gives.
+  void lose_time(Duration span, const std::function<int(std::size_t, Duration)>& percent_of) {
+    constexpr Duration kStep = 5ms;
+    std::vector<Duration> wakes_at(replicas_.size());
+    for (Duration at{}; at < span; at += kStep) {
+      for (std::size_t index = 0; index < replicas_.size(); ++index) {
+        if (at < wakes_at[index]) continue;
+        if (at == wakes_at[index] && at > 0s) simulator_.resume(replicas_[index]);
+        const int percent = percent_of(index, at);
+        if (at == wakes_at[index] || !noise_.chance(percent / (100.0 - percent) / 6.5)) continue;
+        wakes_at[index] = std::min(at + kStep * noise_.between(1, 12), span);
+        simulator_.pause(replicas_[index]);
+      }
+      wait(kStep);
+    }
+    for (std::size_t index = 0; index < replicas_.size(); ++index) {
+      if (wakes_at[index] == span) simulator_.resume(replicas_[index]);
+    }
+  }
+  // The shares go to the leader, and then to the others in order of their ids. Returns them in that order.
+  std::vector<NodeId> lose_time(Duration span, const std::vector<int>& percents) {
+    std::vector<NodeId> order = replicas_;
+    std::ranges::stable_partition(order, [first = leader().first](NodeId id) { return id == first; });
+    lose_time(span, [&](std::size_t index, Duration) {
+      return percents.at(std::ranges::find(order, replicas_[index]) - order.begin());
+    });
+    return order;
+  }
+  std::uint64_t terms() { return term_count(leader().second.term); }
+
+  Random noise_{1};
 };
+
+TEST_F(SucceedingDespiteStalls, WhereAllStallTheLeadGoesToTheCalmestAndStays) {
+  const std::uint64_t before = terms();
+  const std::vector<NodeId> order = lose_time(4s, {40, 32, 26, 25, 15});
+  EXPECT_EQ(leader().first, order.back());
+  lose_time(10s, {15, 40, 32, 26, 25});
+  EXPECT_EQ(terms(), before + 1);
+}
+
+TEST_F(SucceedingDespiteStalls, ALeaderThatLosesAQuarterMakesWayForTheCalmest) {
+  const std::uint64_t before = terms();
+  const std::vector<NodeId> order = lose_time(3s, {25, 10, 17, 2, 12});
+  EXPECT_EQ(leader().first, order[3]);
+  EXPECT_EQ(terms(), before + 1);
+}
+
+TEST_F(SucceedingDespiteStalls, TheCalmestStandsFirstInAnElection) {
+  const std::uint64_t before = terms();
+  const std::vector<NodeId> order = lose_time(3s, {0, 40, 30, 0, 30});
+  simulator_.kill(order.front());
+  std::erase(replicas_, order.front());
+  wait(300ms);
+  EXPECT_EQ(leader().first, order[3]);
+  EXPECT_EQ(terms(), before + 1);
+}
+
+// Each replica in turn loses half of its time for a second, and then all are calm for two.
+TEST_F(SucceedingDespiteStalls, SpellsThatAllHaveInTurnSoonStopMovingTheLead) {
+  const std::uint64_t before = terms();
+  lose_time(45s, [&](std::size_t index, Duration at) {
+    return at % 3s < 1s && std::cmp_equal(at / 3s % 5, index) ? 50 : 0;
+  });
+  EXPECT_LE(terms(), before + 2);
+}
+
+TEST_F(SucceedingDespiteStalls, EachSuccessorThatTurnsSlowForGoodIsReplacedToo) {
+  for (const Duration within : {1s, 3s, 12s}) {
+    const NodeId slow = lose_time(within, {50, 0, 0, 0, 0}).front();
+    EXPECT_NE(leader().first, slow) << in_ms(within);
+    wait(2s);
+  }
+}
+
+TEST_F(SucceedingDespiteStalls, SoIsOneThatIsSlowFromTheStartAfterAMinute) {
+  lose_time(1s, {50, 0, 0, 0, 0});
+  const NodeId slow = lose_time(61s, {50, 0, 0, 0, 0}).front();
+  EXPECT_NE(leader().first, slow);
+}
 
 TEST_F(SucceedingDespiteStalls, ALeaderThatKeepsStallingHandsOverToOneThatDoesNot) {
   const NodeId first = leader().first;

@@ -105,6 +105,9 @@ class Raft {
   [[nodiscard]] bool can_step_aside_for(ReplicaId successor) const;
   // Requires leading(). Hands over to that voter, if it can.
   void step_aside_for(ReplicaId successor, std::string_view why);
+  // The voters that stand for election before this one. At first they are those with lower ids. Replicas
+  // that disagree on the order can only split a vote.
+  void stand_after(ReplicaSet voters) { stands_after_ = voters; }
 
   // The read barrier. Requires leading(). confirmed() turns true once a majority has accepted this leader
   // after the ticket was taken, which costs one round trip and no sync. It is false in any other term.
@@ -352,6 +355,7 @@ class Raft {
 
   Incarnations electorate_{};  // As last heard before election_ began.
   std::optional<ReplicaId> last_leader_;
+  ReplicaSet stands_after_ = ReplicaSet::first(self_.value);
   std::optional<Swap> swap_;
   bool spare_tested_ = false;  // An entry has been appended since the spare answered its call.
   Absences absences_;

@@ -35,11 +35,11 @@ Ballot Raft::new_ballot(bool forced) const {
   return ballot;
 }
 
-// Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
+// Candidates take turns, the trusted ones first, so that votes rarely split.
 void Raft::wait_for_turn(Duration delay) {
   const ReplicaSet rivals =
       log_.members().electorate() - (last_leader_ ? ReplicaSet::of(*last_leader_) : ReplicaSet());
-  std::size_t turn = last_leader_ == self_ ? rivals.size() : (rivals & ReplicaSet::first(self_.value)).size();
+  std::size_t turn = last_leader_ == self_ ? rivals.size() : (rivals & stands_after_).size();
   if (!trusted()) turn += rivals.size();
   campaign_at_ = pacer_.now() + delay + pacer_.stagger() * static_cast<int>(turn) + pacer_.jitter();
   trial_.reset();

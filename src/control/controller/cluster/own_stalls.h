@@ -19,7 +19,16 @@ class OwnStalls {
 
   // Returns when to call it next.
   Time note_turn(Time now) {
-    if (due_ <= now - kShortest) stalls_.emplace_back(now, now - due_);
+    if (due_ <= now) {
+      const Duration late = now - due_;
+      const Duration elapsed = std::min(late + period_, kFadesOver);
+      const Duration faded(mul_div((lost_ + kHarmless).count(), elapsed.count(), kFadesOver.count()));
+      lost_ = std::max(lost_ - faded, Duration());
+      if (late >= kShortest) {
+        lost_ += std::min(late, kLongestCounted);
+        stalls_.emplace_back(now, late);
+      }
+    }
     while (!stalls_.empty() && stalls_.front().first < now - kMemory) stalls_.pop_front();
     return due_ = next_multiple(now, period_);
   }
@@ -32,16 +41,22 @@ class OwnStalls {
     std::ranges::sort(lengths);
     return std::accumulate(lengths.begin(), lengths.end() - kHiccups, Duration());
   }
-  [[nodiscard]] Time last_ended_at() const { return stalls_.empty() ? kLongAgo : stalls_.back().first; }
+  // What it has lost beyond a harmless share of its time. Each stall counts for less as it recedes. One
+  // second is too short to compare two noisy machines by, and this still grows quickly on a very slow one.
+  [[nodiscard]] Duration lost() const { return lost_; }
 
  private:
   static constexpr Duration kShortest = 4ms;  // A burst's own work takes less.
   static constexpr Duration kMemory = 1s;
   static constexpr int kHiccups = 3;
+  static constexpr Duration kFadesOver = 8s;
+  static constexpr Duration kHarmless = kFadesOver / 25;
+  static constexpr Duration kLongestCounted = 50ms;  // One long pause is no sign of another.
 
   Duration period_;
   Time due_ = kNever;
   std::deque<std::pair<Time, Duration>> stalls_;
+  Duration lost_{};
 };
 
 }  // namespace heliostat

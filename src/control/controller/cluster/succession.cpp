@@ -13,11 +13,16 @@ constexpr Duration kSlowFor = 2s;
 // for both while the leader no longer does.
 constexpr int kVotersPatience = LinkGauge::kRounds - 2;
 constexpr std::size_t kQuestionsKept = 64;
-// In a second. A hand-over holds up needs for some milliseconds too, so less is not worth one.
-constexpr Duration kHarmlessStalls = 40ms;
-// One busy moment stays in that sum for a second. So stalls must go on for this long, with no lull of half of
-// it.
-constexpr Duration kStallsGoOnFor = 400ms;
+constexpr int kNoisePercent = 5;
+// In lost time. A hand-over holds up needs too, and a shorter spell is likely to be over by itself.
+constexpr Duration kLeastPrice = 200ms;
+constexpr Duration kMostPrice = 27 * kLeastPrice;
+constexpr Duration kPriceHalvesIn = 1min;
+
+// Replicas of one class count as equally calm, so that all agree on an order, and noise does not change it.
+int class_of(Reach reach) {
+  return static_cast<int>(std::bit_width(static_cast<std::uint64_t>(reach.lost / kLeastPrice)));
+}
 
 // Taking requests comes first, and hearing demand second.
 auto rank_of(Reach reach, std::size_t switches, Token term) {
@@ -50,8 +55,11 @@ Succession::Succession(const Site& site, ReplicaId self, const Boot& boot)
 
 void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbox& out) {
   const bool from_replica = from.role == Role::kController && from.index < kMaxReplicas;
+  follow_terms(now, raft);
+  raft.stand_after(calmer_voters(now));
   if (echo.is_answer) {
     gauge_.take(now, from, echo);
+    if (from_replica && echo.reach) voters_[ReplicaId(from.index)] = {now, *echo.reach};
     if (from_replica && raft.leading() && raft.term() == term_) weigh(now, ReplicaId(from.index), echo, raft);
     return;
   }
@@ -59,10 +67,36 @@ void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbo
   if (echo.reach && from_replica && raft.leader() == ReplicaId(from.index)) {
     leader_asked_at_ = now;
     leaders_reach_ = *echo.reach;
+    leader_stalls_ = leaders_reach_.lost >= kLeastPrice;
     try_links_for_leader(now, raft, out);
-    answer.reach = worst();
   }
+  if (from_replica && now < leader_asked_at_ + kMemory) answer.reach = worst();
   out.send(from, answer);
+}
+
+void Succession::follow_terms(Time now, const Raft& raft) {
+  if (std::exchange(seen_term_, raft.term()) == raft.term() || !std::exchange(leader_stalls_, false)) return;
+  raised_price_ = std::min(3 * price(now), kMostPrice);
+  price_raised_at_ = now;
+}
+
+Duration Succession::price(Time now) const {
+  const std::int64_t halvings = std::clamp<std::int64_t>((now - price_raised_at_) / kPriceHalvesIn, 0, 16);
+  return std::max(kLeastPrice, raised_price_ / (1 << halvings));
+}
+
+// Voters hear of each other while the leader has them try their links, which a stall of any of them brings
+// about. One that has not said counts as calm, to itself as well.
+ReplicaSet Succession::calmer_voters(Time now) const {
+  const int own = now < leader_asked_at_ + kMemory ? class_of(worst().value_or(Reach())) : 0;
+  ReplicaSet calmer;
+  for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
+    const auto heard = voters_.find(id);
+    const int theirs =
+        heard != voters_.end() && now < heard->second.at + kMemory ? class_of(heard->second.reach) : 0;
+    if (id != self_ && std::pair(theirs, id) < std::pair(own, self_)) calmer.add(id);
+  }
+  return calmer;
 }
 
 // The leader's questions set the pace, but may come in a bunch after a loss.
@@ -75,6 +109,7 @@ void Succession::try_links_for_leader(Time now, const Raft& raft, Outbox& out) {
 
 void Succession::note(Time now, Reach reach) {
   reach.stalled = stalls_.total();
+  reach.lost = stalls_.lost();
   recent_.emplace_back(now, reach);
   while (recent_.front().first < now - kMemory) recent_.pop_front();
 }
@@ -88,7 +123,8 @@ std::optional<Reach> Succession::worst() const {
              std::max(worst.delay, reach.delay),
              std::max(worst.straggling_percent, reach.straggling_percent),
              std::max(worst.resent_percent, reach.resent_percent),
-             std::max(worst.stalled, reach.stalled)};
+             std::max(worst.stalled, reach.stalled),
+             reach.lost};
   }
   return worst;
 }
@@ -107,13 +143,16 @@ void Succession::take_office(Time now, Token term) {
   better_since_.clear();
   const Reach left_for = takes_over ? leaders_reach_ : Reach();
   inherited_delay_ = {left_for.delay, now};
-  inherited_stalls_ = {left_for.stalled, now};
+  took_office_at_ = now;
+  stalls_as_follower_ = stalls_.total();
+  inherited_stalls_ = {std::max(left_for.stalled - stalls_as_follower_, Duration()), now};
   straggling_ = {{left_for.straggling_percent, now}};
   resending_ = {{left_for.resent_percent, now}};
-  slow_since_ = stalling_since_ = kNever;
+  slow_since_ = kNever;
 }
 
 Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
+  follow_terms(now, raft);
   if (raft.term() != term_) take_office(now, raft.term());
   if (now < gauge_.asked_at() + round_) return gauge_.asked_at() + round_;
   if (!std::exchange(judged_, true)) judge_round(now);
@@ -153,15 +192,18 @@ void Succession::judge_round(Time now) {
   if (late.news) hurry_until_ = now + link_rounds::kHurriedRounds * round_;
   own_ = gauge_.reach(now, LinkGauge::kRounds, tolerance_ + 2 * own_lag_);
   own_.stalled = stalls_.total();
-  const bool stalling = own_.stalled > kHarmlessStalls && now < stalls_.last_ended_at() + kStallsGoOnFor / 2;
-  stalling_since_ = stalling ? std::min(stalling_since_, now) : kNever;
-  if (stalling) compare_until_ = hurry_until_ = now + kMemory;
+  own_.lost = stalls_.lost();
+  leader_stalls_ = own_.lost >= kLeastPrice;
+  // The voters need some rounds before they can answer.
+  if (own_.stalled > 0s && 2 * own_.lost > price(now)) compare_until_ = hurry_until_ = now + kMemory;
   note(now, own_);
   distance_ = gauge_.distance_to_switches();
   write_cycle_ = gauge_.write_cycle();
   slow_since_ = own_.delay > too_slow_ ? std::min(slow_since_, now) : kNever;
   inherited_delay_.compare(now, own_.delay);
-  inherited_stalls_.compare(now, own_.stalled);
+  inherited_stalls_.compare(now, own_.stalled - stalls_as_follower_);
+  // This machine may have turned slow by chance, or bear the work worse than another would.
+  if (now >= took_office_at_ + kPriceHalvesIn) inherited_stalls_ = {};
   straggling_.inherited.compare(now, own_.straggling_percent);
   resending_.inherited.compare(now, own_.resent_percent);
 }
@@ -188,7 +230,6 @@ std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
 // Losses hold up most retargets, as each takes several trips, and yet may not double the mean trip. They come
 // by chance, so the evidence is summed, and one good round does not undo it.
 bool Succession::LossEvidence::add(ReplicaId rival, int own_percent, int rivals_percent) {
-  constexpr int kNoisePercent = 5;
   // A hiccup of the machine stays in the gauge for all its rounds, so a proof takes longer than that.
   constexpr int kMostPercentARound = 16;
   constexpr int kProofPercent = (LinkGauge::kRounds + 1) * kMostPercentARound;
@@ -207,15 +248,35 @@ bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
          !is_slower(rival.delay, own.delay);
 }
 
-// Stalls that the last leader had too come with the work of leading. Those of a leader that shares its
-// machine with the voter would move with the lead.
-bool Succession::stalls_much_less(Time now, ReplicaId id, Reach own, Reach rival) const {
-  if (stalling_since_ > now - kStallsGoOnFor ||
-      own.stalled <= 2 * std::max(rival.stalled, inherited_stalls_.figure) + kHarmlessStalls ||
-      rank_of(rival, switches_, term_) < rank_of(own, switches_, term_) || is_slower(rival.delay, own.delay))
-    return false;
+bool Succession::shares_machine_with(ReplicaId id) const {
   const std::vector<std::string> machines = machines_();
-  return std::max(id, self_).value >= machines.size() || machines[id.value] != machines[self_.value];
+  return std::max(id, self_).value < machines.size() && machines[id.value] == machines[self_.value];
+}
+
+// Stalls that the last leader had too, and this one only since it leads, come with the work of leading. They
+// may be three times the figure, as that leader can have left after half a second. Those of a leader that
+// shares its machine with the voter would move with the lead. On noisy machines some node is silent in most
+// seconds, so the voter's worst reach is set against the leader's worst.
+bool Succession::stalls_much_less(Time now, ReplicaId id, Reach own, Reach rival) const {
+  return own.lost > rival.lost * 3 / 2 + price(now) && own.stalled > 3 * inherited_stalls_.figure &&
+         rank_of(rival, switches_, term_) >= rank_of(worst().value_or(own), switches_, term_) &&
+         !is_slower(rival.delay, own.delay) && !shares_machine_with(id);
+}
+
+// The first voter to prove better than the leader may stall more than another whose links are as good.
+ReplicaId Succession::calmest_like(Time now, ReplicaId rival, const Raft& raft) const {
+  const Reach proven = voters_.at(rival).reach;
+  for (const auto& [id, heard] : voters_) {
+    const Reach reach = heard.reach;
+    if (reach.lost < voters_.at(rival).reach.lost && now < heard.at + link_rounds::kUsualPause * round_ &&
+        rank_of(reach, switches_, term_) >= rank_of(proven, switches_, term_) &&
+        reach.delay <= proven.delay + margin_ &&
+        reach.straggling_percent <= proven.straggling_percent + kNoisePercent &&
+        reach.resent_percent <= proven.resent_percent + kNoisePercent && raft.can_step_aside_for(id) &&
+        !shares_machine_with(id))
+      rival = id;
+  }
+  return rival;
 }
 
 // The voter's figures are later than those with which the leader asked, so they miss no fault that both
@@ -230,10 +291,11 @@ void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft
                   std::min(then.delay, own_.delay),
                   then.straggling_percent,
                   then.resent_percent,
-                  own_.stalled};
+                  own_.stalled,
+                  own_.lost};
   if (stalls_much_less(now, rival, own, *answer.reach)) {
     return raft.step_aside_for(
-        rival,
+        calmest_like(now, rival, raft),
         fmt::format("this replica keeps stalling, for {:.0f} ms of the last second", in_ms(own.stalled)));
   }
   const std::optional<Duration> proof = proof_needed(own, *answer.reach);
@@ -241,9 +303,10 @@ void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft
   const bool proven = proof && now >= better_since_.try_emplace(rival, now).first->second + *proof;
   if (!proven && !proves_less_lossy(rival, own, *answer.reach)) return;
   raft.step_aside_for(
-      rival, fmt::format("this replica reaches {} demand-aware switches and {} collectors, over "
-                         "links that add {:.1f} ms and hold up {}% of the answers",
-                         own_.switches, own_.collectors, in_ms(own_.delay), own_.straggling_percent));
+      calmest_like(now, rival, raft),
+      fmt::format("this replica reaches {} demand-aware switches and {} collectors, over "
+                  "links that add {:.1f} ms and hold up {}% of the answers",
+                  own_.switches, own_.collectors, in_ms(own_.delay), own_.straggling_percent));
 }
 
 std::optional<Duration> Succession::lasting_delay(Time now) const {

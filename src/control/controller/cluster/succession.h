@@ -13,7 +13,12 @@ namespace heliostat {
 // is late it has every voter do the same. The rule: it hands over to a voter whose worst of the last second
 // is clearly better than what the leader has now: it reaches more nodes, or much sooner, or loses fewer
 // packets. Losses show in the kernels' counts, and, if something on the way makes up for them, as stragglers.
-// A leader that keeps losing its processor compares itself in the same way, with voters on other machines.
+//
+// The lead belongs with the replica that loses its processor least. A leader hands over to a voter on another
+// machine once it has lost half as much again, and the price of a hand-over besides. That price rises with
+// each leader that goes while it stalls, so where all replicas have spells, the lead comes to rest. Whatever
+// the reason for a change, the calmest voter that will do is chosen, and the calmest stand first in
+// elections.
 //
 // A node that is itself slow or down is so for every replica, and moves nothing. A replica that has given up
 // the lead takes its bad figures with it, so two never alternate. Only liveness rests on any of this, as a
@@ -54,6 +59,17 @@ class Succession {
     bool add(ReplicaId rival, int own_percent, int rivals_percent);
   };
 
+  // A voter's last answer.
+  struct Heard {
+    Time at;
+    Reach reach;
+  };
+
+  void follow_terms(Time now, const Raft& raft);
+  [[nodiscard]] Duration price(Time now) const;
+  [[nodiscard]] ReplicaSet calmer_voters(Time now) const;
+  [[nodiscard]] ReplicaId calmest_like(Time now, ReplicaId rival, const Raft& raft) const;
+  [[nodiscard]] bool shares_machine_with(ReplicaId id) const;
   void take_office(Time now, Token term);
   void judge_round(Time now);
   void try_links_for_leader(Time now, const Raft& raft, Outbox& out);
@@ -78,6 +94,11 @@ class Succession {
   std::deque<std::pair<Time, Reach>> recent_;  // Its own, of the last second.
   Time leader_asked_at_ = kLongAgo;
   Reach leaders_reach_;  // In that question.
+  std::map<ReplicaId, Heard> voters_;
+  Token seen_term_;
+  bool leader_stalls_ = false;  // The leader of that term, when it last said.
+  Duration raised_price_{};
+  Time price_raised_at_;
 
   // The rest is for a leader.
   Token term_;
@@ -91,8 +112,9 @@ class Succession {
   LossEvidence resending_;
   Inherited<Duration> inherited_delay_;
   Inherited<Duration> inherited_stalls_;
+  Time took_office_at_;
+  Duration stalls_as_follower_{};
   Time stays_until_ = kLongAgo;
-  Time stalling_since_ = kNever;
   Time slow_since_ = kNever;
   Duration distance_{};
   Duration write_cycle_{};
