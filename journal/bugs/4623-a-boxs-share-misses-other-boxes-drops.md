@@ -1,6 +1,6 @@
 # 4623. A box's share misses other boxes' drops, and `status` blames machines that it never dialled
 
-**Not fixed,** but for the manual. Found by a model that ran 5 of 1,100 boxes.
+**Found by** a model that ran 5 of 1,100 boxes.
 
 **How it showed.**
 
@@ -8,6 +8,9 @@
 - From such a share, `explain` for a pair with another box says that the drops of one ToR are unknown, as "a host does not answer, or does not remember that time". That host ran. The share lacks its address.
 - From the whole folder, `status` said "No process answers on" 1,095 machines, having dialled 128 of them. They were off, but it would say the same of a box that runs and reaches no collector.
 
-**What might mend it.** Ask for drops through the collectors, as `status` does, and name only machines that were dialled.
+**Fix.** `explain` asks the collectors for the drops of a box whose address it lacks. A collector asks all its hosts, as it does for `status`, so no message changed. Questions about different times take turns, three at most, and a client beyond those is told that the drops are unknown.
+`status` names only the machines that it dialled.
 
-**Test.** None.
+**Left.** A box beyond the 128 that are dialled, which runs but reaches no collector, is listed as missing and not as cut off. Telling the two apart takes a handshake with each.
+
+**Tests.** `test_status_and_explain_hear_of_boxes_whose_addresses_they_lack`, and `HostSurveyTest.ClientsThatAskAboutDifferentTimesTakeTurns`.

@@ -1,6 +1,7 @@
 #include "cli/operator_command.h"
 #include "control/operator/drop_view.h"
 #include "control/operator/requests.h"
+#include "runtime/clients/cluster_survey.h"
 
 namespace heliostat {
 namespace {
@@ -24,7 +25,8 @@ class ExplainPair final : public OperatorCommand {
     if (reply.outcome != Outcome::kDone) return present(reply, "");
     nlohmann::ordered_json outcome = outcome_json(reply);
     add_pair_drops(
-        *cluster.site, pair, date_now(), [&](Survey& survey) { return conduct(cluster, survey); }, outcome);
+        *cluster.site, pair, date_now(), [&](Survey& survey) { return conduct_among_hosts(cluster, survey); },
+        outcome);
     fmt::print("{}\n", json_ ? outcome.dump() : outcome.at("text").get<std::string>());
     return {};
   }

@@ -50,6 +50,20 @@ TEST_F(HostSurveyTest, DoesNotWaitLongForASilentHost) {
   EXPECT_THAT(take_sent<HostRecords>(collector_.out, kAsker).at(0).hosts, SizeIs(1));
 }
 
+TEST_F(HostSurveyTest, ClientsThatAskAboutDifferentTimesTakeTurns) {
+  constexpr NodeId kHistorian{Role::kClient, 1};
+  report(HostId(0));
+  collector_.deliver(kHistorian, RecordRequest{.of_hosts = true, .drops_ago = 90s});
+  ask();
+  for (const auto& [client, ago] : {std::pair{kHistorian, 90s}, {kAsker, 0s}}) {
+    EXPECT_EQ(take_sent<RecordRequest>(collector_.out, node_of(HostId(0))).at(0).drops_ago, ago);
+    collector_.deliver(node_of(HostId(0)), Record{});
+    EXPECT_THAT(take_sent<HostRecords>(collector_.out, client == kAsker ? kHistorian : kAsker), IsEmpty());
+    EXPECT_THAT(take_sent<HostRecords>(collector_.out, client), SizeIs(1));
+    for (int period = 0; period < 11; ++period, collector_.wait(10ms)) report(HostId(0));
+  }
+}
+
 TEST_F(HostSurveyTest, ManyClientsAddLittleToTheHostsLoad) {
   std::size_t questions = 0;
   for (std::uint32_t client = 0; client < 100; ++client, collector_.wait(10ms)) {

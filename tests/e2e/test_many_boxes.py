@@ -43,10 +43,16 @@ def test_a_boxs_share_lists_no_other_box_and_says_so_when_that_matters(heliostat
     assert "beyond tor_hosts" in heliostat("status", "--cluster", places["tor:700"], status=2).stderr
 
 
-def test_status_hears_of_boxes_whose_addresses_it_lacks(binary, places, tmp_path):
+def test_status_and_explain_hear_of_boxes_whose_addresses_they_lack(binary, places, tmp_path):
+    def read_from(name, *words):
+        done = subprocess.run([binary, *words, "--json", "--cluster", places[name]], capture_output=True)
+        return json.loads(done.stdout or "{}")
+
+    def unheard_tors(src, dst):
+        return (read_from("tor:700", "explain", str(src), str(dst)).get("drops") or {}).get("unheard_tors")
+
     def missing_seen_from(name):
-        done = subprocess.run([binary, "status", "--json", "--cluster", places[name]], capture_output=True)
-        status = json.loads(done.stdout or "{}")
+        status = read_from(name, "status")
         return {each.split()[0] for each in status.get("missing", [])} if status.get("leader") is not None else None
 
     running = [name for name in places if not name.startswith("tor:")] + [f"tor:{number}" for number in ON]
@@ -59,6 +65,10 @@ def test_status_hears_of_boxes_whose_addresses_it_lacks(binary, places, tmp_path
         subprocess.run([binary, "cluster", "wait", "--new", "--timeout-s", "1"], cwd=tmp_path, capture_output=True)
         for name in ("tor:700", "controller:0"):
             wait_until(lambda: missing_seen_from(name) == set(places) - set(running))
+        wait_until(lambda: unheard_tors(700, 1099) == 0)
+        wait_until(lambda: unheard_tors(1, 2) == 1)
+        # Only so many of the boxes that no collector hears are dialled, and the others may be running.
+        wait_until(lambda: 0 < len(read_from("controller:0", "status").get("missing_machines", [])) <= 128)
     finally:
         for supervisor in supervisors:
             supervisor.terminate()

@@ -49,7 +49,7 @@ class Collector final : public Node {
                      if (from.role == Role::kTor) survey_.take(HostId(from.index), std::move(record));
                    },
                    [&](RecordRequest& request) {
-                     if (request.of_hosts) return survey_.wanted_by(from);
+                     if (request.of_hosts) return survey_.wanted_by(from, request.drops_ago.value_or(0s));
                      out.send(from, Record{.incarnation = boot_,
                                            .as_of = now,
                                            .ready = !cut_off(now, false),

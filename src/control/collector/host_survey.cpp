@@ -7,18 +7,30 @@ namespace {
 constexpr Duration kSurveyPatience = 150ms;
 // However often clients ask, a host is asked no more often than this.
 constexpr Duration kBetweenSurveys = 100ms;
+// Of the past. So few leave time for a question about the present, within its client's patience.
+constexpr std::size_t kMostQuestions = 3;
 
 }  // namespace
 
+void HostSurvey::wanted_by(NodeId client, Duration drops_ago) {
+  if (const auto same = std::ranges::find(questions_, drops_ago, &Question::drops_ago);
+      same != questions_.end()) {
+    same->clients.insert(client);
+  } else if (drops_ago == 0s || questions_.size() < kMostQuestions) {
+    questions_.push_back({drops_ago, {client}});
+  }
+}
+
 bool HostSurvey::is_due(Time now) const {
-  return !under_way_ && !clients_.empty() && now >= began_at_ + kBetweenSurveys;
+  return !under_way_ && !questions_.empty() && now >= began_at_ + kBetweenSurveys;
 }
 
 void HostSurvey::begin(Time now, const std::vector<HostId>& hosts, Outbox& out) {
   under_way_ = true;
   began_at_ = now;
   awaited_ = {hosts.begin(), hosts.end()};
-  for (const HostId host : hosts) out.send(node_of(host), RecordRequest{.events = false, .drops_ago = 0s});
+  for (const HostId host : hosts)
+    out.send(node_of(host), RecordRequest{.events = false, .drops_ago = questions_.front().drops_ago});
 }
 
 void HostSurvey::take(HostId host, Record record) {
@@ -26,13 +38,14 @@ void HostSurvey::take(HostId host, Record record) {
 }
 
 Time HostSurvey::advance(Time now, Outbox& out) {
-  if (!under_way_) return clients_.empty() ? kNever : began_at_ + kBetweenSurveys;
+  if (!under_way_) return questions_.empty() ? kNever : began_at_ + kBetweenSurveys;
   if (!awaited_.empty() && now < began_at_ + kSurveyPatience) return began_at_ + kSurveyPatience;
-  for (const NodeId client : std::exchange(clients_, {})) out.send(client, found_);
+  for (const NodeId client : questions_.front().clients) out.send(client, found_);
+  questions_.pop_front();
   found_ = {};
   awaited_.clear();
   under_way_ = false;
-  return kNever;
+  return questions_.empty() ? kNever : std::max(now, began_at_ + kBetweenSurveys);
 }
 
 }  // namespace heliostat

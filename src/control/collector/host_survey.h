@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 #include <vector>
 
@@ -11,8 +12,9 @@ namespace heliostat {
 // with all of them at once. A client would need seconds to shake hands with thousands of hosts itself.
 class HostSurvey {
  public:
-  // A client that comes while the hosts are being asked shares their answers.
-  void wanted_by(NodeId client) { clients_.insert(client); }
+  // Clients that ask about the drops of the same time share the hosts' answers, even if those are under way.
+  // If too many other times are asked about, the client gets no answer.
+  void wanted_by(NodeId client, Duration drops_ago);
   [[nodiscard]] bool is_due(Time now) const;
   // Call it when is_due().
   void begin(Time now, const std::vector<HostId>& hosts, Outbox& out);
@@ -20,7 +22,12 @@ class HostSurvey {
   Time advance(Time now, Outbox& out);
 
  private:
-  std::set<NodeId> clients_;
+  struct Question {
+    Duration drops_ago{};
+    std::set<NodeId> clients;
+  };
+
+  std::deque<Question> questions_;  // The first may be under way.
   std::set<HostId> awaited_;
   HostRecords found_;
   bool under_way_ = false;

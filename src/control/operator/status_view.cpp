@@ -188,7 +188,7 @@ Json missing_json(const Layout& layout, const std::set<NodeId>& missing) {
   return names;
 }
 
-// Those with a missing process, and with none that shows a sign of life.
+// Those with a missing process, on which every process was dialled and none shows a sign of life.
 std::set<std::string> missing_machines(const std::map<NodeId, std::string>& machines,
                                        const std::set<NodeId>& missing, const Survey& survey) {
   std::set<std::string> names;
@@ -196,7 +196,8 @@ std::set<std::string> missing_machines(const std::map<NodeId, std::string>& mach
     if (missing.contains(node)) names.insert(machine);
   }
   for (const auto& [node, machine] : machines) {
-    if (survey.answers().contains(node) || survey.was_turned_away_by(node)) names.erase(machine);
+    if (survey.answers().contains(node) || survey.was_turned_away_by(node) || survey.was_not_dialled(node))
+      names.erase(machine);
   }
   return names;
 }

@@ -45,7 +45,9 @@ void Survey::explain_silence(const std::function<std::string(NodeId)>& trouble_w
 void Survey::add_outcome(NodeId node, std::optional<Message> answer) {
   if (answer) {
     answers_.emplace(node, *std::move(answer));
+    silent_.erase(node);
   } else {
+    not_dialled_.insert(node);
     silent_.emplace(node, "no collector hears it");
   }
 }

@@ -50,6 +50,8 @@ class Survey : public Node {
   void note_running(NodeId node) { running_.insert(node); }
   // Once it has finished: the answer, or the silence, of a node that was asked in some other way.
   void add_outcome(NodeId node, std::optional<Message> answer);
+  // Such a node may run, for all that is known.
+  [[nodiscard]] bool was_not_dialled(NodeId node) const { return not_dialled_.contains(node); }
   [[nodiscard]] bool was_turned_away_by(NodeId node) const { return running_.contains(node); }
   [[nodiscard]] const OtherVersion& other_version() const { return other_version_; }
   [[nodiscard]] std::vector<NodeId> silent() const;
@@ -66,6 +68,7 @@ class Survey : public Node {
   std::map<NodeId, Message> answers_;
   std::map<NodeId, std::string> silent_;
   std::set<NodeId> running_;
+  std::set<NodeId> not_dialled_;
   OtherVersion other_version_;
   std::optional<NodeId> next_;  // The first that has not been asked, once some have.
   std::optional<Time> due_;     // For its question. Empty until some have been asked.
