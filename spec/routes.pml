@@ -9,7 +9,7 @@
  * A frame or an acknowledgement stays in its slot until a later one takes it, and may be delivered at any time, often, or
  * never. That covers any choice of routes, and sending by several at once.
  * Either end may restart once. A sender's boots number their messages from places that are far apart. A late frame of an
- * earlier boot makes the receiver lose its place, as its own restart does, and only then may it take a message again.
+ * earlier boot can make the receiver lose its place, as its own restart does, and only then may it take a message again.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */

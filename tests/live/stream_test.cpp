@@ -141,6 +141,36 @@ TEST_F(StreamTest, KeepsOnlySoMuchForAPeerThatNeverAnswers) {
   EXPECT_LE(host_.stream.kept(), 9);
 }
 
+TEST_F(StreamTest, LateFramesOfABootThatAnotherHasOutlivedAreIgnoredWhileThatOneLives) {
+  host_.send("a");
+  exchange();
+  host_.send("late");
+  const std::vector<StreamFrame> held_up = host_.flush();
+  host_ = StreamEnd(std::uint64_t{3} << 50);
+  spine_.send("question");
+  host_.take_all(spine_.flush());
+  host_.send("b");
+  exchange();
+  EXPECT_TRUE(spine_.take(held_up.at(0)).is_outlived);
+  EXPECT_THAT(spine_.taken, ElementsAre("a", "b"));
+  spine_.stream.give_up();
+  EXPECT_TRUE(spine_.take(held_up.at(0)).is_latest);
+}
+
+TEST_F(StreamTest, ADeadBootThatIsHeardLastCannotShutOutTheLivingOne) {
+  spine_.send("question");
+  host_.take_all(spine_.flush());
+  host_.send("late");
+  const std::vector<StreamFrame> held_up = host_.flush();
+  host_ = StreamEnd(std::uint64_t{3} << 50);
+  host_.send("a");
+  exchange();
+  spine_.take_all(held_up);
+  host_.send("b");
+  exchange();
+  EXPECT_EQ(spine_.taken.back(), "b");
+}
+
 TEST_F(StreamTest, EitherEndMayRestart) {
   host_.send("a");
   exchange();

@@ -87,6 +87,7 @@ void GatewayRoute::take_relayed(NodeId gateway, const Frame& frame) {
   std::memcpy(&chosen, frame.payload.data() + sizeof header, sizeof chosen);
   const std::string_view message = frame.payload.substr(kRelayedHeadBytes);
   const Stream::Arrival arrival = stream_.take(header, !message.empty());
+  if (arrival.is_outlived) return;
   if (!chooses() && arrival.is_latest && chosen != gateways_) follow(chosen, gateway);
   flush(ports_->now());
   // A copy may trail the report of its sender's death, and must not bring the sender back.

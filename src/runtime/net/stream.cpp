@@ -28,6 +28,8 @@ void Stream::send(Time now, std::string message, Haste haste) {
 }
 
 Stream::Arrival Stream::take(const StreamHeader& header, bool has_message) {
+  if (former_ && former_->is_outlived && of_one_boot(former_->number, header.number))
+    return {.is_outlived = true};
   if (header.expected - first_ <= kept_.size()) {
     while (first_ != header.expected) forget_oldest();
   }
@@ -35,7 +37,14 @@ Stream::Arrival Stream::take(const StreamHeader& header, bool has_message) {
 
   const std::uint64_t oldest = header.number - header.kept_before;
   const bool is_new_boot = !expected_ || !of_one_boot(*expected_, header.number);
-  if (is_new_boot) failed_attempt_ = 0;
+  if (is_new_boot) {
+    if (expected_) former_ = {*expected_, heard_from_};
+    heard_from_ = first_ + kept_.size();
+    failed_attempt_ = 0;
+  }
+  if (former_ && header.expected != 0 && of_one_boot(header.expected, first_) &&
+      numbers_between(former_->heard_from, header.expected) > 0)
+    former_->is_outlived = true;
   if (is_new_boot || numbers_between(*expected_, oldest) > 0) expected_ = oldest;
   const bool is_latest = is_new_boot || static_cast<std::int16_t>(header.attempt - peers_attempt_) >= 0;
   if (is_latest) peers_attempt_ = header.attempt;
@@ -61,7 +70,9 @@ void Stream::start_again() {
   mends_gap_ = true;
 }
 
+// A process that was only paused or cut off can outlive its replacement after all.
 void Stream::give_up() {
+  former_.reset();
   while (!kept_.empty()) forget_oldest();
 }
 

@@ -32,6 +32,9 @@ static_assert(sizeof(StreamHeader) == 24);
 // A repeat needs a cause: another route, or the receiver's word of a gap. Nothing is repeated on a
 // timer, since a route that is only slow would get slower. The loss of a last message shows with the next,
 // and both ends keep sending for as long as they wait for anything.
+//
+// Boots have no order, so the receiver turns to whichever speaks. But one that takes a message which was sent
+// after another was first heard has outlived that one. The late frames of the other are then ignored.
 class Stream {
  public:
   // With no message, the frame only carries its header.
@@ -48,6 +51,7 @@ class Stream {
   struct Arrival {
     bool is_next = false;    // Its message is to be handed over.
     bool is_latest = false;  // No frame of a later attempt has come, so the peer now uses this one's routes.
+    bool is_outlived = false;  // It says nothing of the peer that runs now.
   };
 
   // A peer that is further behind loses the oldest.
@@ -79,6 +83,13 @@ class Stream {
     bool urgent = false;
   };
 
+  // The peer's boot before the one that was last heard.
+  struct FormerBoot {
+    std::uint64_t number = 0;      // Any of its own.
+    std::uint64_t heard_from = 0;  // As `heard_from_`.
+    bool is_outlived = false;
+  };
+
   void start_again();
   [[nodiscard]] std::size_t place_of(const Cursor& cursor) const;
   void emit_until(std::size_t end, Cursor& cursor, bool urgent, const Emit& emit) const;
@@ -97,6 +108,8 @@ class Stream {
   bool mends_gap_ = false;   // Messages wait for it too.
 
   std::optional<std::uint64_t> expected_;
+  std::uint64_t heard_from_ = 0;  // The number of our next message, when the peer's boot was first heard.
+  std::optional<FormerBoot> former_;
   std::uint16_t peers_attempt_ = 0;
   std::uint16_t failed_attempt_ = 0;
 };
