@@ -18,7 +18,6 @@ from machines import usage
 from machines.plan import FAULT_AT_S, Plan, Turn
 from machines.records import save_needs
 
-FEED_LEAD_S = 6  # To load the trace, and greet the host.
 REST_S = 2  # Between the end of one turn's processes and the start of the next's.
 LONGEST_CONCLUSION_S = 120
 LOG_LINES_KEPT = 20
@@ -138,7 +137,7 @@ class Machine:
         data = ["--data", self.work / turn.name / "data"]
         server = processes.enter_context(self.running(self.log(turn), turn.program, "cluster", "serve", *here, *data))
         if self.name in self.plan.programs[turn.program].machines_of("tor"):
-            sleep_until(at - FEED_LEAD_S)
+            # It loads the trace while the cluster starts, and then waits for its hosts and for the time.
             processes.enter_context(
                 self.running(self.log(turn), turn.program, "replay", self.trace(turn), "--at", at, *here))
         return server

@@ -16,6 +16,8 @@ from machines.plan import FAULT_AT_S, FAULTS, Plan, Program, Turn
 
 # Those that need the most come first, and get the machines with the most cores.
 KINDS = ("replica", "gateway", "collector", "demand-aware switch", "host", "other switch", "spare")
+PROCESSES_LIKE_A_MACHINE = 4
+TOR_SECONDS_LOADED_IN_ONE = 8000  # Of a trace, by one core that loses two thirds of its time.
 SYSTEM_LIBRARIES = ("libc.so", "libm.so")
 
 
@@ -33,7 +35,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30), help="of the first run's traces")
-    parser.add_argument("--lead-s", type=float, help="for a cluster to start; by default it grows with the machines")
+    parser.add_argument("--lead-s", type=float,
+                        help="for a cluster to start; by default it grows with its size and the trace's")
 
 
 def read_machines(path: Path) -> dict[str, int]:
@@ -140,7 +143,10 @@ def main(options: argparse.Namespace) -> None:
         if not (program := programs[turn.program]).bare:
             init(pack, program.name, program.options, orders[program.name], pack / "clusters" / turn.name)
     link_gbps = tomllib.loads((pack / "clusters" / turns[0].name / "fabric.toml").read_text())["link_gbps"]
-    lead_s, tail_s = options.lead_s or 16 + len(cores) // 40, 8 + len(cores) // 100
+    # The recorder shakes hands with every process, and takes longer to ask them all.
+    size = max(len(cores), *(len(program.places) // PROCESSES_LIKE_A_MACHINE for program in programs.values()))
+    loading_s = int(options.tors * options.seconds / TOR_SECONDS_LOADED_IN_ONE)
+    lead_s, tail_s = options.lead_s or 16 + size // 40 + loading_s, 8 + size // 100
     plan = Plan(list(cores), options.tors, link_gbps, options.seconds, lead_s, tail_s, programs, turns)
     plan.save(pack)
     for name, program in programs.items():

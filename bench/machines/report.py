@@ -106,12 +106,14 @@ def overview(outcome: Outcome, recorder: str) -> list[str]:
 
 def print_limit(summary: Json) -> None:
     hop, dark = summary["round_trip_us"] / 2000, summary["setup"]["dark_ms"]
-    plan, sync = summary["retarget_hops"]["plan"]["p50_ms"] or 0, summary["log_sync"]["p50_ms"] or 0
+    hops = summary.get("partial_hops", summary["retarget_hops"])
+    plan, sync = hops["plan"]["p50_ms"] or 0, summary["log_sync"]["p50_ms"] or 0
     least = dark + COUNTER_READS_MS + plan + 4 * hop
     print(f"\nThe limit is {least:.1f} ms: {dark:g} dark, {COUNTER_READS_MS} for two reads of counters, {plan:g} to "
           f"plan, and four hops of {hop:.2f}. With two more hops and a sync of {sync:g}, a need that evicts takes "
           f"{least + 2 * hop + sync:.1f}.")
-    hops = summary["retarget_hops"]
+    if not summary["complete"]:
+        print("The record is incomplete, so the hops are of the circuits that it holds.")
     print_table(["What a need waits for, ms", *hops],
                 ([label, *("" if hop[key] is None else hop[key] for hop in hops.values())]
                  for label, key in (("p50", "p50_ms"), ("p99", "p99_ms"), ("Of the need at p99", "of_p99_ms"))))

@@ -245,7 +245,9 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
   Roster roster{.packet_budget = options.packet_budget, .control_only = options.control_only};
   deal(nodes_of(Role::kController, 0, slots), machines, roster);
   for (Member& controller : roster.members) controller.spare = controller.id.index >= replicas;
-  deal(nodes_of(Role::kTor, 0, hosts), workers, roster);
+  // Hosts that must share machines anyway keep off those of the other processes, which all of them wait on.
+  const bool keeps_off = hosts > workers.size() && 2 * left >= workers.size();
+  deal(nodes_of(Role::kTor, 0, hosts), keeps_off ? workers.first(left) : workers, roster);
   // From the other end, so that what retargets wait on gets the machines that have no host.
   std::ranges::reverse(core);
   deal(core, std::vector(workers.rbegin(), workers.rend()), roster);

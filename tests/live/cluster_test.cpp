@@ -251,6 +251,18 @@ TEST(Placement, KeepsTheControlPathApartFromHostsAndAddsGatewaysLast) {
   }
 }
 
+TEST(Placement, HostsThatOutnumberTheMachinesShareOnlyWithEachOther) {
+  Fabric fabric;
+  fabric.tors = 4096;
+  const Roster roster =
+      must(place_on_machines(fabric, machines(500), {.tor_hosts = 4096, .control_only = true}));
+  for (const std::string& machine : machines(500)) {
+    const std::vector<NodeId> share = roster.working_nodes(machine);
+    const auto hosts = std::ranges::count(share, Role::kTor, &NodeId::role);
+    EXPECT_TRUE(share.size() == 1 || (hosts == std::ssize(share) && hosts <= 13)) << machine;
+  }
+}
+
 TEST(Placement, RefusesWhatOneLostMachineWouldBreak) {
   Fabric fabric = small_fabric();
   EXPECT_THAT(error_of(place_on_machines(fabric, machines(2), {})), HasSubstr("their majority"));

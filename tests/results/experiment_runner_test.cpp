@@ -382,6 +382,20 @@ TEST_F(ExperimentRunnerTest, SplitsRetargetTimeIntoStepsThatAddUp) {
   EXPECT_EQ(summary["retarget_hops"]["confirm"]["of_p99_ms"], 3);
 }
 
+TEST_F(ExperimentRunnerTest, AnIncompleteRecordKeepsItsHopsUnderAnotherName) {
+  carry(0, Bytes(1000), false);
+  const Json summary =
+      perform([&](Duration elapsed) {
+        if (elapsed == 12ms) commit(0, 1, 10ms);
+        if (elapsed == 29ms)
+          host(0).events.add(CircuitUp{kCircuit, Epoch(1), now, *start + 9ms, {3ms, 10ms, *start + 13ms}});
+        host(0).answers = elapsed < 70ms;
+      }).value();
+  ASSERT_EQ(summary["complete"], false);
+  EXPECT_EQ(summary["retarget_hops"]["command"]["count"], 0);
+  EXPECT_EQ(summary["partial_hops"]["command"]["p50_ms"], 1);
+}
+
 TEST_F(ExperimentRunnerTest, TimesTheStepsOnlyOfNeedsThatBeganAfterTimeZero) {
   carry(0, Bytes(1000), false);
   const Duration first_step = site.fabric.data_plane.arrival_notice;

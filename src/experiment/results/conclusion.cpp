@@ -145,7 +145,9 @@ void withhold_score(Json& summary, Json& charts) {
   blank(summary["score"], {"circuits", "impossible"});
   blank(summary["flows"], {"count"});
   for (Json& step : summary["retarget_steps"]) step = Distribution().digest();
-  summary["retarget_hops"] = RetargetSteps().hops();
+  // What was recorded still shows where the time went, under a name that says what it is.
+  const Json hops = std::exchange(summary["retarget_hops"], RetargetSteps().hops());
+  summary["partial_hops"] = hops;
   for (Json& time : charts["percentiles"]["ms"]) time = nullptr;
   charts["waits"] = charts["worst_pairs"] = Json::array();
 }
