@@ -318,6 +318,9 @@ class Collector final : public Node {
       const Duration period = control_.report_period;
       feed.ages_due = feed.leading ? next_multiple(now, period / 2)
                                    : next_multiple(now, period, period * (2 * replica.index + 1) / 10);
+      // With a host for each ToR, ages are most of the bytes. They can wait a little, and needs cannot.
+      if (paces_[replica].runs_short(now))
+        feed.ages_due += std::min(period, control_.idle_report_period() - period);
     }
     return update;
   }

@@ -23,6 +23,8 @@ UpdatePace::UpdatePace(const Site& site, std::size_t packet_bytes)
 
 bool UpdatePace::has_spare(Time now) const { return due_ <= now - kSavedFor / 2; }
 
+bool UpdatePace::runs_short(Time now) const { return due_ > now - kSavedFor / 4; }
+
 void UpdatePace::sent(Time now, const Message& update) {
   if (per_packet_ == 0s) return;
   std::string encoded;

@@ -16,6 +16,8 @@ class UpdatePace {
   [[nodiscard]] Time due() const { return due_; }
   // Whether at least half of the share that can be saved up is unused.
   [[nodiscard]] bool has_spare(Time now) const;
+  // Whether less than a quarter is, so that updates may soon have to wait.
+  [[nodiscard]] bool runs_short(Time now) const;
   void sent(Time now, const Message& update);
 
  private:
