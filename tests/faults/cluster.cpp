@@ -54,6 +54,7 @@ void Cluster::add_watched(NodeId id, NodeFactory factory) {
     std::vector<std::string> machines(controllers_);
     for (std::size_t index = 0; index < controllers_; ++index) machines[index] = std::to_string(index);
     boot.replica_machines = [machines] { return machines; };
+    const ReleaseScope scope(installed_for(id));
     return std::make_unique<WatchedNode>(site_, life, HELIO_TRY(factory(std::move(boot))), clock, witnesses);
   });
 }

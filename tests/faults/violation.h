@@ -21,6 +21,7 @@ enum class Check : std::uint8_t {
   kReplay,
   kConvergence,
   kRestore,
+  kUpgrade,
   kRequests,
   kWire
 };
@@ -28,7 +29,7 @@ constexpr auto enum_names(Check) {
   return std::to_array<std::string_view>(
       {"promise 1, circuits", "promise 2, epochs", "promise 2, prepares", "equipment", "promise 2, log",
        "promise 3, reachability", "promise 4, no majority", "promise 5, bytes", "relays", "promise 5, replay",
-       "convergence", "restore", "requests", "wire format"});
+       "convergence", "restore", "upgrade", "requests", "wire format"});
 }
 
 // Ends the seed.

@@ -12,12 +12,16 @@ void WatchedNode::receive(Time now, NodeId from, Message message, Outbox& out) {
     require(false, Check::kWire, "{} sent {} a message of kind {} with {}", from, life_.node, message.index(),
             decoded.error().message);
   witnesses_.tell(&Witness::received, now, life_, from, *decoded);
+  const ReleaseScope scope(release_);
   inner_->receive(clock_.own_time(now), from, *std::move(decoded), out);
 }
 
 Time WatchedNode::tick(Time now, Outbox& out) {
   const Time own_now = clock_.own_time(now);
-  const Time next = inner_->tick(own_now, out);
+  const Time next = [&] {
+    const ReleaseScope scope(release_);
+    return inner_->tick(own_now, out);
+  }();
   witnesses_.tell(&Witness::ticked, now, life_);
   for (const Envelope& envelope : out.messages)
     witnesses_.tell(&Witness::sent, now, life_, envelope.peer, envelope.message);

@@ -2,13 +2,14 @@
 
 #include <memory>
 
+#include "faults/releases.h"
 #include "faults/skewed_clock.h"
 #include "faults/witness.h"
 
 namespace heliostat::faults {
 
-// Wraps a real node. It gives the node a clock of its own, passes its input through the wire format, and
-// shows the witnesses all that goes in and out.
+// Wraps a real node. It gives the node a clock and a release of its own, passes its input through the wire
+// format, and shows the witnesses all that goes in and out.
 class WatchedNode : public Node {
  public:
   WatchedNode(const Site& site, Life life, std::unique_ptr<Node> inner, SkewedClock clock,
@@ -41,6 +42,7 @@ class WatchedNode : public Node {
   Life life_;
   std::unique_ptr<Node> inner_;
   SkewedClock clock_;
+  Program release_ = installed_for(life_.node);
   const Witnesses& witnesses_;
   std::string wire_;
 };
