@@ -1,5 +1,4 @@
 #include "cli/fabric_change.h"
-#include "deploy/placement.h"
 #include "fabric/growth.h"
 
 namespace heliostat {
@@ -10,7 +9,7 @@ class ClusterGrow final : public FabricChange {
   Usage usage() override {
     std::vector<Option> options = file_options();
     options.push_back(
-        {"--hosts", &hosts_file_,
+        {"--hosts", &hosts_path_,
          "A file with one machine on each line: first those of the new real ToRs, in order, and "
          "then any for the new switches"});
     return changing(
@@ -23,9 +22,7 @@ class ClusterGrow final : public FabricChange {
  private:
   Result<> change_to(const Cluster& cluster, const NextFabric& file) override {
     const Fabric& present_fabric = cluster.site->fabric;
-    const auto machines =
-        hosts_file_.empty() ? std::vector<std::string>() : HELIO_TRY(load_machines(hosts_file_));
-    if (HELIO_TRY(check_growth(present_fabric, file.fabric))) return grow(cluster, file, machines);
+    if (HELIO_TRY(check_growth(present_fabric, file.fabric))) return grow(cluster, file);
     const std::vector<Setting> before = list_settings(present_fabric);
     std::vector<std::string> changes;
     for (const auto& [name, value] : settings_unlike(list_settings(file.fabric), before)) {
@@ -39,13 +36,12 @@ class ClusterGrow final : public FabricChange {
           "A key that it leaves out has its default",
           fmt::join(changes, ", "));
     }
+    HELIO_TRY(refuse_new_equipment(cluster));
     // As for a repeat after the restart. Only a leader shows that the folder was not just edited by hand.
     const OperatorReply reply = HELIO_TRY(call_controller(cluster, ShowWiring{}, call_));
     return present({.outcome = reply.outcome, .text = reply.outcome == Outcome::kDone ? "" : reply.text},
                    "The cluster has all those ToRs, spines and fibres already, so nothing was changed.");
   }
-
-  std::string hosts_file_;
 };
 
 const RegisterCommand<ClusterGrow> kRegisteredClusterGrow;

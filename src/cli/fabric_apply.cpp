@@ -24,10 +24,9 @@ class FabricApply final : public FabricChange {
   Result<> change_to(const Cluster& cluster, const NextFabric& file) override {
     const Fabric& next = file.fabric;
     const bool grows = HELIO_TRY(check_growth(cluster.site->fabric, next));
-    if (grows && is_supervised_here(cluster)) return grow(cluster, file, {});
+    if (grows && is_supervised_here(cluster)) return grow(cluster, file);
     ApplyFabric request = HELIO_TRY(request_for_log_alone(cluster, file));
-    if (to_toml(next) != to_toml(cluster.site->fabric))
-      HELIO_TRY(refuse_equipment_files("are for a growth on one machine, and for `cluster grow`"));
+    HELIO_TRY(refuse_new_equipment(cluster));
     request.cancels_growths = cancel_growth_;
     OperatorReply reply = HELIO_TRY(call_controller(cluster, request, call_));
     if (reply.outcome != Outcome::kDone || grows) return present(reply, "The log is ready for more ToRs.");

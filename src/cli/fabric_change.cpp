@@ -91,9 +91,23 @@ bool FabricChange::is_supervised_here(const Cluster& cluster) {
   return find_supervisor(cluster.folder).value_or(0) > 0 && on_one_machine(cluster);
 }
 
-Result<> FabricChange::refuse_equipment_files(std::string_view why) const {
-  if (devices_path_.empty() && tors_path_.empty()) return {};
-  return bad_input("nothing was applied: --devices-file and --tors-file {}", why);
+Result<> FabricChange::refuse_new_equipment(const Cluster& cluster) const {
+  for (const auto& [name, given] :
+       {std::pair(kDevicesFileName, devices_path_), std::pair(kTorsFileName, tors_path_)}) {
+    if (given.empty() ||
+        HELIO_TRY(read_whole_file(given)) == read_whole_file(cluster.folder / name).value_or(""))
+      continue;
+    return bad_input(
+        "nothing was applied: this command takes {} only with a growth that it carries out. To change {} "
+        "alone, "
+        "edit it and run `heliostat cluster restart`",
+        given, name);
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> FabricChange::listed_machines() const {
+  return hosts_path_.empty() ? std::vector<std::string>() : load_machines(hosts_path_);
 }
 
 Result<> FabricChange::run() {
@@ -127,8 +141,8 @@ Result<Descriptor> FabricChange::wait_for_turn(const std::filesystem::path& fold
 Result<bool> FabricChange::resume_growth(const Cluster& before, const Cluster& cluster,
                                          const NextFabric& file) {
   const bool here = is_supervised_here(cluster);
-  if (!here && runs_with_its_files(cluster)) return false;
   const bool is_repeat = to_toml(file.fabric) == to_toml(cluster.site->fabric);
+  if (!(here && is_repeat) && runs_with_its_files(cluster)) return false;
   if (!is_repeat) {
     return bad_input(
         "nothing was applied: {0} has grown, but the cluster has not been seen to run with its files. {1}. "
@@ -138,6 +152,18 @@ Result<bool> FabricChange::resume_growth(const Cluster& before, const Cluster& c
         cluster.folder.string(),
         here ? "First apply the fabric.toml that is there" : "First restart every machine with them");
   }
+  const std::vector<std::string> machines = HELIO_TRY(listed_machines());
+  for (const std::string& machine : machines) {
+    if (!cluster.working_nodes(machine).empty()) continue;
+    return bad_input(
+        "nothing was applied: the last try has placed the new processes, and none on {}. To move one, edit "
+        "cluster.toml and run `heliostat cluster split`",
+        machine);
+  }
+  // A mistake in these may be why the last try failed.
+  const FileTexts equipment = HELIO_TRY(with_nothing_applied(checked_equipment(cluster)));
+  for (const auto& [name, text] : equipment)
+    HELIO_TRY(with_how_to_go_on(save_whole_file(cluster.folder / name, text, kPublicFile)));
   HELIO_TRY(with_how_to_go_on(update_shares(cluster)));
   // A forced resume since the last try may have lost the growth.
   const OperatorReply reply =
@@ -171,8 +197,8 @@ Result<OperatorReply> FabricChange::make_log_ready(const Cluster& cluster, const
   return call_controller(cluster, request, call_);
 }
 
-Result<> FabricChange::grow(const Cluster& cluster, const NextFabric& file,
-                            const std::vector<std::string>& machines) {
+Result<> FabricChange::grow(const Cluster& cluster, const NextFabric& file) {
+  const std::vector<std::string> machines = HELIO_TRY(listed_machines());
   HELIO_TRY(with_nothing_applied(check_upgrade_is_over(cluster)));
   const LocalPlacement placed = HELIO_TRY(with_nothing_applied(place_growth(cluster, file.fabric, machines)));
   const Cluster grown = with_files(cluster, file.fabric, placed.roster);

@@ -20,19 +20,21 @@ class FabricChange : public OperatorCommand {
 
   // The file, and the files of equipment that a growth may bring.
   std::vector<Option> file_options();
-  // Fails if some were given, as for a file that is no growth.
-  [[nodiscard]] Result<> refuse_equipment_files(std::string_view why) const;
-  // `machines` are as for place_growth().
-  Result<> grow(const Cluster& cluster, const NextFabric& file, const std::vector<std::string>& machines);
+  // For a file that is no growth. Fails if a file of equipment was given that the folder does not have
+  // already.
+  [[nodiscard]] Result<> refuse_new_equipment(const Cluster& cluster) const;
+  Result<> grow(const Cluster& cluster, const NextFabric& file);
   // Whether one supervisor, which a command can signal, runs all of it.
   static bool is_supervised_here(const Cluster& cluster);
 
   bool cancel_growth_ = false;
+  std::string hosts_path_;  // Of the machines for place_growth(), if any.
 
  private:
   [[nodiscard]] Result<Descriptor> wait_for_turn(const std::filesystem::path& folder) const;
   // Returns whether the command has nothing more to do.
   Result<bool> resume_growth(const Cluster& before, const Cluster& cluster, const NextFabric& file);
+  [[nodiscard]] Result<std::vector<std::string>> listed_machines() const;
   [[nodiscard]] Result<FileTexts> checked_equipment(const Cluster& grown) const;
   [[nodiscard]] Result<OperatorReply> make_log_ready(const Cluster& cluster, const NextFabric& file) const;
   [[nodiscard]] Result<> present_growth(OperatorReply reply, const Cluster& grown) const;

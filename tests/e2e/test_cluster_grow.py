@@ -1,6 +1,8 @@
 """`cluster grow` on several machines."""
 
 import json
+import os
+import re
 import tomllib
 
 import pytest
@@ -108,6 +110,49 @@ def test_a_growth_can_be_called_off_until_the_restart(heliostat, make, tmp_path)
     assert len(json.loads(heliostat("schedule", "show", "--json").stdout)["spines"]) == 3
 
 
+def test_a_repeat_takes_a_corrected_file_of_devices_but_no_other_machines(heliostat, make, tmp_path):
+    machines = make()
+    grow = ("cluster", "grow", larger(tmp_path, spines=3), "--devices-file", "devices")
+    for port in (23998, 23999):
+        text = f'version = 1\n[[device]]\nspine = 8\naddress = "{machines.hosts[0]}:{port}"\n'
+        (tmp_path / "devices").write_text(text)
+        heliostat(*grow)
+        assert (machines.folder / "machines" / machines.host_of("switch:8") / "devices.toml").read_text() == text
+    list_more(machines, 1)
+    assert "has placed the new processes" in heliostat(*grow, "--hosts", "more", status=2).stderr
+
+
+def test_boxes_whose_shares_name_only_their_peers_learn_how_many_there_are(heliostat, binary, tmp_path):
+    """Only the machines of the replicas and switches run."""
+    network = f"127.{200 + os.getpid() // 256 % 50}"
+    boxes = [f"{network}.{number // 250 + 1}.{number % 250 + 1}" for number in range(1026)]
+    fabric = SMALL_FABRIC.replace("tors = 16", "tors = 1024")
+    machines = Machines(heliostat, binary, tmp_path, fabric=fabric,
+                        options=("--control-only", "--tor-hosts", 1024, "--packet-budget", 0, "--gateways", 0))
+    roster = machines.folder / "cluster.toml"
+    roster.write_text(re.sub(r'("tor:(\d+)", host = )"[^"]*"', lambda found: f'{found[1]}"{boxes[int(found[2])]}"',
+                             roster.read_text()))
+    heliostat("cluster", "split")
+    machines.copy_shares()
+    machines.start()
+    try:
+        machines.serving()
+        (tmp_path / "more").write_text("\n".join(boxes[1024:]))
+        heliostat("cluster", "grow", larger(tmp_path, tors=1026), "--hosts", "more")
+        machines.hosts += [boxes[0], boxes[-1]]
+        machines.copy_shares()
+        machines.stop(rebooted=False)
+        machines.start()
+        for box, name in [(boxes[0], "tor:0"), (boxes[-1], "tor:1025")]:
+            share = tomllib.loads((machines.share(box) / "cluster.toml").read_text())
+            assert share["tor_hosts"] == 1026
+            assert [node["name"] for node in share["nodes"] if node["name"].startswith("tor:")] == [name]
+        machines.serving()
+        heliostat("schedule", "pin", 6, 0, 1025, "--timeout", 120)
+    finally:
+        machines.stop()
+
+
 def test_bad_input_changes_nothing(heliostat, make, tmp_path):
     machines = make()
     before, history = files_in(machines.folder), what_was_asked(heliostat)["history"]
@@ -119,6 +164,7 @@ def test_bad_input_changes_nothing(heliostat, make, tmp_path):
     assert "adds no process for" in refusal(larger(tmp_path, spines=3), "--hosts", "more")
     (tmp_path / "devices").write_text("version = 1\n[[device]]\nspine = 9\n")
     assert "devices:3" in refusal("larger.toml", "--devices-file", "devices")
+    assert "only with a growth" in refusal("f.toml", "--devices-file", "devices")
     assert "no tors.toml" in refusal("larger.toml", "--tors-file", "devices")
     share = machines.share(machines.host_of("controller:0"))
     assert "this is the share of" in refusal("larger.toml", "--cluster", share)

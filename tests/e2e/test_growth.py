@@ -57,6 +57,12 @@ def test_a_grown_cluster_grows_again_and_can_be_cloned(heliostat, rig, tmp_path)
         heliostat("down", "--cluster", "clone")
 
 
+def test_a_fabric_with_no_demand_aware_spine_gains_its_first(heliostat, start, tmp_path):
+    start(SMALL_FABRIC.replace("spines = 2", "spines = 0"))
+    heliostat("fabric", "apply", larger(tmp_path, tors=20))
+    heliostat("schedule", "pin", 7, 0, 19)
+
+
 def test_fibres_and_racks_are_added_to_a_cabling_that_keeps_its_own(heliostat, start, tmp_path):
     rig = start(cabled('ports = 8\ncabling = "pods"'))
     heliostat("schedule", "pin", 6, 0, 1)
