@@ -57,8 +57,9 @@ The tests kill the command at seven system calls, from before the first key to a
 
 ## Jobs stay where they are
 
-The first live test moved a reservation to a new spine. An old switch waits out its last lease after the restart, and a new one has none, so the job's circuit looked broken while another spine served.
-The first leader after a growth now gives circuits as long as a switch's restart may take. That leaves a job dark for about a lease longer than a move would.
+The first live test moved a reservation to a new spine. The new switches were admitted first, so the job's circuit looked broken while another spine served.
+The first guess was that only old switches have a lease to wait out. But a simulation in which all start together moved no job: it takes a head start.
+The first leader after a growth now gives circuits as long as a switch's restart may take. A job whose switch does not return is then dark for two leases and a second before it moves.
 
 ## Where new processes go
 

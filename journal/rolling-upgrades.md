@@ -52,7 +52,8 @@ So the field that it adds must be in every build: one `Since<12>` byte ahead of 
 
 It shows that each byte is read and written under the right version. It cannot show that a real release keeps the rules for new kinds and new behaviour. The golden bytes catch a changed layout, but not two fields of one type that swap places.
 
-**The fault simulation has no mixed versions.** The newest version belongs to the program, and all its nodes share one. The negotiation is in the transport, which it does not run.
+**The fault simulation** links its own `newest_version()` too, which answers for the node whose code is running. In one trial, nodes restart into the next release and back under the usual faults, and a replica may return with the earlier one after `finalize`.
+Its first 600 seeds found nothing. It catches an entry, a snapshot or a backup that is written in the writer's own version. The negotiation is in the transport, which it does not run, so its messages all have the earlier version.
 The log's frames, the memo, a switch's fence and a host's drains keep format numbers of their own, and do not differ in the stand-in.
 
 ## What was measured

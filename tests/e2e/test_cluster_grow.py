@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import tomllib
 
 import pytest
@@ -125,30 +126,32 @@ def test_a_repeat_takes_a_corrected_file_of_devices_but_no_other_machines(helios
 def test_boxes_whose_shares_name_only_their_peers_learn_how_many_there_are(heliostat, binary, tmp_path):
     """Only the machines of the replicas and switches run."""
     network = f"127.{200 + os.getpid() // 256 % 50}"
-    boxes = [f"{network}.{number // 250 + 1}.{number % 250 + 1}" for number in range(1026)]
-    fabric = SMALL_FABRIC.replace("tors = 16", "tors = 1024")
+    boxes = [f"{network}.{number // 250 + 1}.{number % 250 + 1}" for number in range(1027)]
+    fabric = SMALL_FABRIC.replace("tors = 16", "tors = 1025")
     machines = Machines(heliostat, binary, tmp_path, fabric=fabric,
-                        options=("--control-only", "--tor-hosts", 1024, "--packet-budget", 0, "--gateways", 0))
+                        options=("--control-only", "--tor-hosts", 1025, "--packet-budget", 0, "--gateways", 0))
     roster = machines.folder / "cluster.toml"
     roster.write_text(re.sub(r'("tor:(\d+)", host = )"[^"]*"', lambda found: f'{found[1]}"{boxes[int(found[2])]}"',
                              roster.read_text()))
     heliostat("cluster", "split")
+    for host in machines.hosts:
+        shutil.rmtree(machines.share(host))
     machines.copy_shares()
     machines.start()
     try:
         machines.serving()
-        (tmp_path / "more").write_text("\n".join(boxes[1024:]))
-        heliostat("cluster", "grow", larger(tmp_path, tors=1026), "--hosts", "more")
+        (tmp_path / "more").write_text("\n".join(boxes[1025:]))
+        heliostat("cluster", "grow", larger(tmp_path, tors=1027), "--hosts", "more")
         machines.hosts += [boxes[0], boxes[-1]]
         machines.copy_shares()
         machines.stop(rebooted=False)
         machines.start()
-        for box, name in [(boxes[0], "tor:0"), (boxes[-1], "tor:1025")]:
+        for box, name in [(boxes[0], "tor:0"), (boxes[-1], "tor:1026")]:
             share = tomllib.loads((machines.share(box) / "cluster.toml").read_text())
-            assert share["tor_hosts"] == 1026
+            assert share["tor_hosts"] == 1027
             assert [node["name"] for node in share["nodes"] if node["name"].startswith("tor:")] == [name]
         machines.serving()
-        heliostat("schedule", "pin", 6, 0, 1025, "--timeout", 120)
+        heliostat("schedule", "pin", 6, 0, 1026, "--timeout", 120)
     finally:
         machines.stop()
 

@@ -22,6 +22,7 @@
 #include "faults/restore_trial.h"
 #include "faults/scenario.h"
 #include "faults/scheduler.h"
+#include "faults/upgrade_trial.h"
 #include "faults/upheaval.h"
 #include "faults/uploader.h"
 #include "faults/violation.h"
@@ -362,6 +363,7 @@ std::string run_trial(std::uint64_t seed, TrialKind kind, bool verbose, Coverage
 std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
   if (broken.empty() && seed % kForceEvery == 5) broken = run_request_trial(seed, verbose, coverage);
+  if (broken.empty() && seed % kForceEvery == 6) broken = run_upgrade_trial(seed, verbose, coverage);
   if (broken.empty() && seed % kForceEvery == 2) {
     broken = run_trial(seed, TrialKind::kPacketNetwork, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of a packet network";

@@ -72,7 +72,10 @@ TEST_F(AddedSpines, AJobStaysOnItsSpineThoughTheNewOnesServeFirst) {
   const auto placed = [&] { return end(begin(ShowReservations{})).reservations.at(0).placed; };
   const std::vector<Circuit> before = placed();
   ASSERT_EQ(outcome_of(with_spines(6)), Outcome::kDone);
-  restart_all_with_new_files();
+  restart_with_new_files(added_switches_);
+  wait(site_.fabric.control.lease);
+  for (const auto& group : {replicas_, first_switches_, others_}) restart_with_new_files(group);
+  wait(3s);
   EXPECT_EQ(placed(), before);
   EXPECT_THAT(lit(before.at(0).spine.value), testing::Contains(before.at(0)));
 }

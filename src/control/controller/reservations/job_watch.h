@@ -98,8 +98,7 @@ class JobWatch {
   DrainSet forced_;
   std::map<SpineId, Restart> restarts_;
   std::set<SpineId> away_;  // Those whose switches were out of use at the last look.
-  // A growth restarts every switch, and new ones serve first, as they have no lease to wait out. Jobs stay
-  // put.
+  // A growth restarts every switch, and the new ones may serve first. That is no reason to move a job.
   Time patient_until_ = kLongAgo;
   Time returned_at_ = kLongAgo;  // When a look last found one of them back.
   std::map<std::string, Findings> findings_;
