@@ -168,6 +168,12 @@ struct DrainEntry {
   bool awaits_room = false;  // As in RoomWaits.
 };
 
+// Both leave out their last fields while those are empty.
+void serialize(Encoder& out, RestoreEntry& entry);
+void serialize(Decoder& in, RestoreEntry& entry);
+void serialize(Encoder& out, DrainEntry& entry);
+void serialize(Decoder& in, DrainEntry& entry);
+
 // No ToR can send on a circuit of this drained part. Later leaders cannot ask a switch that is off.
 struct EmptiedEntry {
   Drain part;
