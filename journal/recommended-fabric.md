@@ -67,3 +67,6 @@ I also weighed longer pauses between idle passes. A stage comes about ten times 
 
 **What stands in the way.** Near its limit the recommended fabric costs 15 core-milliseconds for each second, and 60% of that is the same survey. It rests 64 times as long as it works, so a cheaper survey would only run more often.
 To run it less would leave a full relay unnoticed for longer in a real cluster.
+
+A buyer's whole path, on a day of seed 7672 at 256 ToRs, took 3,020 core-seconds and 274 MiB on four threads of a loaded machine. It imported 3 million of nfdump's records in 4 s, and priced a fabric with three classes, an electrical one and 64 rotors.
+The recommended fabric's day was not searched. Six slices of it cost 4, 9 and 12 core-milliseconds a second at 1, 2 and 2.6 times, which suggests about 10,000 core-seconds.
