@@ -9,4 +9,4 @@ if(HELIOSTAT_SANITIZE STREQUAL thread)
 endif()
 
 # Asio brings in the C library's TCP header, which clashes with the kernel's.
-set_source_files_properties(system/sockets.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(system/sockets.cpp system/worker.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

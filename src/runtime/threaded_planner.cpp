@@ -13,6 +13,7 @@
 #include "runtime/system/huge_pages.h"
 #include "runtime/system/linger.h"
 #include "runtime/system/process.h"
+#include "runtime/system/worker.h"
 
 namespace heliostat {
 namespace {
@@ -37,6 +38,7 @@ class PlannerThread {
   PlannerThread(const Fabric& fabric, std::function<void()> wake, CoreChoice cores, Duration build_after)
       : fabric_(fabric),
         wake_(std::move(wake)),
+        judge_("judge", cores.all),
         first_wiring_(fabric),
         thread_([this, home = std::move(cores), build_after] {
           pthread_setname_np(pthread_self(), "planner");
@@ -208,7 +210,8 @@ class PlannerThread {
     const bool has_time = started_at_ == kNever;
     lock.unlock();
     if (has_time) prepare_huge_pages(kBytesATor * fabric.tors);
-    PreparedPlanner prepared = prepare_planner(fabric);
+    PreparedPlanner prepared =
+        prepare_planner(fabric, {.run_elsewhere = [this](auto job) { judge_.add(std::move(job)); }});
     PlannerNews news;
     news.make_room(2 * fabric.tors);
     taken_.make_room(2 * fabric.tors);
@@ -274,6 +277,7 @@ class PlannerThread {
 
   const Fabric fabric_;
   const std::function<void()> wake_;
+  Worker judge_;              // Only the planner gives it jobs.
   PreparedPlanner prepared_;  // Not freed by the other thread, whose core a successor needs just then.
   std::unique_ptr<Planner> planner_;       // The other thread's while `busy_`, and else guarded as below.
   PlannerNews taken_;                      // Likewise.

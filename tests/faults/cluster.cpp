@@ -1,5 +1,6 @@
 #include "faults/cluster.h"
 
+#include "control/controller/controller.h"
 #include "emulation/roles/make_node.h"
 #include "emulation/switch/switch_node.h"
 #include "faults/scenario.h"
@@ -36,6 +37,9 @@ void Cluster::boot() {
     for (std::uint32_t index = 0; index < count; ++index) {
       const NodeId id = nodes_.emplace_back(role, index);
       add_watched(id, [this, id](const Boot& boot) -> Result<std::unique_ptr<Node>> {
+        // Only large fabrics have a judge, and none here is large.
+        if (id.role == Role::kController && site_.fabric.tors % 2 == 1)
+          return make_controller(site_, ReplicaId(id.index), boot, planners_judging_from(0));
         if (id.role != Role::kSwitch || is_path_spine(id)) return make_node(site_, id, boot);
         return make_switch(site_, SpineId(id.index), boot, devices_.optics_for(SpineId(id.index)));
       });

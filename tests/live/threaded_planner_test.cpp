@@ -79,6 +79,22 @@ TEST_F(ThreadedPlannerTest, ReturnsEveryStageInOrderAsDemandMoves) {
               testing::HasSubstr("earns 2 circuits"));
 }
 
+// The fabric is large enough for a judge, which has a third thread.
+TEST_F(ThreadedPlannerTest, ADrainIsJudgedWhileDemandMoves) {
+  demand_ring(1);
+  plan_until([&] { return ring_circuits(1) == 2 * kTors; });
+  const SpineId drained = wiring_.circuits().front().spine;
+  planner_->observe(seen::Lit{wiring_.circuits()});
+  claims_.drains = {{{.spine = drained}}};
+  give_claims();
+  std::size_t step = 1;
+  plan_until([&] {
+    if (step < 8 && ring_circuits(step) >= 2 * kTors) demand_ring(++step);
+    return ring_circuits(8) == 2 * kTors &&
+           std::ranges::count(wiring_.circuits(), drained, &Circuit::spine) == 0;
+  });
+}
+
 // Bug 780.
 TEST(BusyThreadedPlanner, IsDroppedWithoutWaitingForItsThread) {
   std::promise<void> held_up;

@@ -382,7 +382,8 @@ class DryLeader final : private Proposer, private RequestFront {
   const Situation& situation_;
   Time now_ = kDryStart;
   std::deque<std::pair<Time, Entry>> log_;  // Each with when it commits.
-  PlannerMaker planners_ = make_planner;
+  // Its traffic is steady, so no need waits behind a judgement.
+  PlannerMaker planners_ = planners_judging_from(std::numeric_limits<std::size_t>::max());
   DemandTable demand_;
   SwitchLinks links_;
   IdealSwitches switches_;

@@ -77,11 +77,22 @@ class Planner {
 // it.
 std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now);
 
-// The same in two steps, of which the first takes nearly all the time. Call the result once.
+// Where the slow judgement of removals runs. See claims/judge.h.
+struct Judging {
+  // A smaller fabric's planner judges them itself, between needs.
+  std::size_t from_tors = 257;
+  // Runs the jobs in order, on another thread. They may outlast the planner, but not its fabric. Without it,
+  // they run within plan(), and take the time of their counted work, so that a replay is the same.
+  std::function<void(std::move_only_function<void()>)> run_elsewhere;
+};
+
+// make_planner() in two steps, of which the first takes nearly all the time. Call the result once.
 using PreparedPlanner = std::move_only_function<std::unique_ptr<Planner>(const Wiring&, Time)>;
-PreparedPlanner prepare_planner(const Fabric& fabric);
+PreparedPlanner prepare_planner(const Fabric& fabric, Judging judging = {});
 
 // How a leader gets its planner: make_planner(), or that with something around it.
 using PlannerMaker = std::function<std::unique_ptr<Planner>(const Fabric&, const Wiring&, Time)>;
+// With another Judging::from_tors.
+PlannerMaker planners_judging_from(std::size_t tors);
 
 }  // namespace heliostat

@@ -18,13 +18,14 @@ Fabric without_fillers(Fabric fabric) {
   return fabric;
 }
 
-Rig::Rig(Fabric fabric, const std::vector<Link>& lit) : fabric_(std::move(fabric)), wiring_(fabric_) {
+Rig::Rig(Fabric fabric, const std::vector<Link>& lit, Judging judging)
+    : fabric_(std::move(fabric)), judging_(std::move(judging)), wiring_(fabric_) {
   for (const TorId src : id_range<TorId>(0, fabric_.tors)) rows_.push_back({src, Rate(), fabric_.buffer});
   for (const Link& link : lit) {
     wiring_.apply({spine(link.spine), TorId(link.src), TorId(link.dst)});
     if (fabric_.demand_aware.duplex) wiring_.apply({spine(link.spine), TorId(link.dst), TorId(link.src)});
   }
-  planner_ = make_planner(fabric_, wiring_, now_);
+  planner_ = prepare_planner(fabric_, judging_)(wiring_, now_);
 }
 
 void Rig::demand(int src, int dst, Rate rate) {
@@ -117,7 +118,7 @@ Planner& Rig::planner() {
 void Rig::fail_over() {
   intents_.clear();
   claims_ = {};
-  planner_ = make_planner(fabric_, wiring_, now_);
+  planner_ = prepare_planner(fabric_, judging_)(wiring_, now_);
   report(std::vector(rows_));
 }
 

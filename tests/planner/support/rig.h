@@ -31,7 +31,7 @@ class Rig {
 
   static constexpr Time kStart = Time(1000s);
 
-  explicit Rig(Fabric fabric, const std::vector<Link>& lit = {});
+  explicit Rig(Fabric fabric, const std::vector<Link>& lit = {}, Judging judging = {});
 
   // Sets one pair's demand, and reports the sender's row.
   void demand(int src, int dst, Rate rate);
@@ -85,6 +85,7 @@ class Rig {
   void check_equipment() const;
 
   Fabric fabric_;
+  Judging judging_;
   Cabling cabling_{fabric_};
   Time now_ = kStart;
   Time next_plan_ = kStart;

@@ -2,6 +2,14 @@
 
 namespace heliostat::planning {
 
+void CircuitFaults::take_over(const CircuitFaults& planners) {
+  spines_ = planners.spines_;
+  changed_ = planners.changed_;
+  outages_ = planners.outages_;
+  disturbed_at_ = planners.disturbed_at_;
+  now_ = planners.now_;
+}
+
 void CircuitFaults::set_unreached(Spine spine, std::vector<TorId> tors) {
   if (tors == spines_[spine].unreached) return;
   spines_[spine].unreached = std::move(tors);

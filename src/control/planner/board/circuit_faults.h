@@ -13,6 +13,8 @@ class CircuitFaults {
   // `board` outlives this.
   explicit CircuitFaults(const Board& board) : board_(board), spines_(board.spines()) {}
 
+  // For a new judge.
+  void take_over(const CircuitFaults& planners);
   // As the planner's.
   void set_unreached(Spine spine, std::vector<TorId> tors);
   // Call when the board hears that the spine, or a port on it, has failed or been mended.

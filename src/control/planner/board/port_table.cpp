@@ -7,7 +7,8 @@ PortTable::PortTable(const Fabric& fabric)
     : sides_(2 * fabric.tors),
       spines_(fabric.demand_aware.spines),
       duplex_(fabric.demand_aware.duplex),
-      bundles_(fabric.demand_aware.needs_cabling(fabric.tors) ? std::make_unique<Bundles>(fabric) : nullptr) {
+      bundles_(fabric.demand_aware.needs_cabling(fabric.tors) ? std::optional<Bundles>(fabric)
+                                                              : std::nullopt) {
   for (std::size_t from = 0; from == 0 || from < spines_; from += kBlockSpines) {
     Block fresh{};
     fresh.peer.fill(kNoTor);

@@ -49,8 +49,8 @@ class PortTable {
   [[nodiscard]] bool plain() const { return plain_; }
   [[nodiscard]] bool duplex() const { return duplex_; }
   // Null without a cabling.
-  [[nodiscard]] Bundles* bundles() { return bundles_.get(); }
-  [[nodiscard]] const Bundles* bundles() const { return bundles_.get(); }
+  [[nodiscard]] Bundles* bundles() { return bundles_ ? &*bundles_ : nullptr; }
+  [[nodiscard]] const Bundles* bundles() const { return bundles_ ? &*bundles_ : nullptr; }
   // `circuit` is no disconnection.
   [[nodiscard]] Halves halves(CrossConnect circuit) const {
     return duplex_ ? Halves{circuit, circuit.reversed()} : Halves{circuit};
@@ -258,7 +258,7 @@ class PortTable {
   std::size_t sides_;
   std::size_t spines_;
   bool duplex_;
-  std::unique_ptr<Bundles> bundles_;
+  std::optional<Bundles> bundles_;
   IdVector<TorId, SpineSet> cabled_;  // The spines that each ToR has ports on. Empty if all have all.
   SpineSet slow_ = 0;
   SpineSet closed_ = 0;

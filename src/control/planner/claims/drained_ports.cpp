@@ -55,6 +55,12 @@ void DrainedPorts::set(Time now, Time asked_at, const DrainSet& drains, std::opt
   if (known.size() > known_before) next_pass_ = now + board_.flight_time();
 }
 
+void DrainedPorts::take_over(const DrainedPorts& planners) {
+  leaving_ = planners.leaving_;
+  oldest_wait_ = planners.oldest_wait_;
+  next_pass_ = board_.reviewed_at() + board_.flight_time();
+}
+
 void DrainedPorts::find_oldest_wait() {
   oldest_wait_ = kNever;
   for (const Leaving& leaving : leaving_) oldest_wait_ = std::min(oldest_wait_, leaving.asked_at);
@@ -62,28 +68,30 @@ void DrainedPorts::find_oldest_wait() {
 
 // A move takes a loaded circuit dark because another will light in its place. So if the traffic of a circuit
 // that is on its way has no other room, it is left to light, and then goes by the same rule as the rest.
+// A planner cannot wait for its judge here, and the judge moves nothing.
 bool DrainedPorts::is_counted_on(Time now, CrossConnect circuit) {
+  if (role() == Role::kJudge) return true;
   if (holds(board_.conditions().down, circuit.spine) ||
       board_.draft().age(now, circuit) >= kFlightsToLight * board_.flight_time())
     return false;
-  return std::ranges::any_of(board_.ports().halves(circuit), [&](CrossConnect half) {
-    return (board_.row(half.src).find(half.dst).demand().mean() > Rate() && !staging_.admit_drained(half)) ||
-           staging_.is_needed_as_relay(half);
-  });
+  return role() == Role::kPlanner ||
+         std::ranges::any_of(board_.ports().halves(circuit), [&](CrossConnect half) {
+           return (board_.row(half.src).find(half.dst).demand().mean() > Rate() &&
+                   !staging_.admit_drained(half)) ||
+                  staging_.is_needed_as_relay(half);
+         });
 }
 
 void DrainedPorts::remove_circuits(Effort& effort) {
-  constexpr std::int64_t kWorkPerTurn = 10;
-  board_.review(effort);
+  const bool has_judge = role() == Role::kPlanner;
+  const std::int64_t work_per_turn = has_judge ? 2 : 10;
+  if (!has_judge) board_.review(effort);
   if (effort.now < next_pass_) return effort.resume_at(next_pass_);
-  for (; next_ < leaving_.size() && !effort.spent(); effort.work += kWorkPerTurn) {
+  for (; next_ < leaving_.size() && !effort.spent(); effort.work += work_per_turn) {
     const CrossConnect circuit = leaving_[next_].circuit;
-    if (board_.ports().has(circuit)) {
-      if (!may_go(effort, leaving_[next_])) {
-        ++next_;
-        continue;
-      }
-      board_.connect({circuit.spine, circuit.src, kNoTor});
+    if (board_.ports().has(circuit) && !remove(effort, leaving_[next_])) {
+      ++next_;
+      continue;
     }
     leaving_[next_] = leaving_.back();
     leaving_.pop_back();
@@ -92,7 +100,29 @@ void DrainedPorts::remove_circuits(Effort& effort) {
   if (next_ < leaving_.size()) return effort.resume_at(effort.now);
   next_ = 0;
   find_oldest_wait();
-  effort.resume_at(next_pass_ = effort.now + board_.flight_time() / 2);
+  effort.resume_at(next_pass_ = effort.now + (has_judge ? kPauseWithJudge : board_.flight_time() / 2));
+}
+
+// Returns whether the circuit has left the draft.
+bool DrainedPorts::remove(Effort& effort, Leaving& leaving) {
+  const CrossConnect circuit = leaving.circuit;
+  const CrossConnect change{circuit.spine, circuit.src, kNoTor};
+  Permits& permits = staging_.permits();
+  if (role() == Role::kJudge) {
+    const Move halves = permits.displaced_by({change});
+    if (!permits.has_let_go(halves) && may_go(effort, leaving)) permits.grant(change, halves);
+    return false;
+  }
+  if (role() == Role::kPlanner) {
+    const Move* permit = permits.of(change);
+    if (permit == nullptr || std::ranges::count(*permit, circuit) == 0) return false;
+    effort.work += kWorkPerTrade;
+    if (!staging_.forced(circuit)) staging_.note_spared(effort.now, circuit);
+  } else if (!may_go(effort, leaving)) {
+    return false;
+  }
+  board_.connect(change);
+  return true;
 }
 
 bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {

@@ -21,6 +21,8 @@ class DrainedPorts {
   // The ports of `restarting` are closed like those of `drains`, but keep their circuits. `asked_at` is of
   // the drains that are new.
   void set(Time now, Time asked_at, const DrainSet& drains, std::optional<SpineId> restarting);
+  // For a new judge.
+  void take_over(const DrainedPorts& planners);
   // Whether the circuit's pair has others enough, or its traffic fits on the other spines.
   bool is_spare(Effort& effort, CrossConnect circuit) {
     Leaving supposed{circuit, effort.now};
@@ -29,6 +31,8 @@ class DrainedPorts {
   void advance(Effort& effort) {
     if (!leaving_.empty()) remove_circuits(effort);
   }
+  void look_again() { next_pass_ = kLongAgo; }
+  [[nodiscard]] bool is_in_pass() const { return waits() && next_ > 0; }
   [[nodiscard]] bool waits() const { return !leaving_.empty(); }
   // When the oldest of the drains that wait was asked for, or kNever.
   [[nodiscard]] Time oldest_wait() const { return waits() ? oldest_wait_ : kNever; }
@@ -47,8 +51,11 @@ class DrainedPorts {
   void remove_circuits(Effort& effort);
   void find_oldest_wait();
   bool is_counted_on(Time now, CrossConnect circuit);
+  bool remove(Effort& effort, Leaving& leaving);
   bool may_go(Effort& effort, Leaving& leaving);
   bool is_spare(Effort& effort, Leaving& leaving);
+
+  [[nodiscard]] Role role() { return staging_.permits().role(); }
 
   Board& board_;
   Ledger& ledger_;

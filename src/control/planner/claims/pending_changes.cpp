@@ -28,6 +28,23 @@ void for_each_changed_step(const Claims& before, const Claims& after, const auto
 
 }  // namespace
 
+void PendingChanges::take_over(const PendingChanges& planners) {
+  pending_ = planners.pending_;
+  steps_ = planners.steps_;
+  queue_ = planners.queue_;
+  claimed_by_ = planners.claimed_by_;
+  pinned_peer_ = planners.pinned_peer_;
+  overtaken_ = planners.overtaken_;
+  oldest_wait_ = planners.oldest_wait_;
+}
+
+void PendingChanges::remove(std::span<const CrossConnect> circuits) {
+  for (const CrossConnect circuit : circuits) {
+    if (has(circuit)) erase(Port{sender(circuit.src), circuit.spine});
+  }
+  drop_erased_from_queue();
+}
+
 void PendingChanges::take_pins(const Claims& claims, std::span<const CrossConnect> pins) {
   pinned_peer_.clear();
   for (const CrossConnect pin : pins) {

@@ -37,6 +37,7 @@ class PendingChanges {
     Time asked_at = since;  // kLongAgo if nobody knows when.
     Wait wait = Wait::kTurn;
     bool is_step = false;             // A step has asked for it, and not only a pin.
+    bool was_seen = false;            // It has had a turn.
     bool was_held = false;            // By its traffic or a fault, for longer than a step may be late.
     bool is_inherited = false;        // An earlier planner had it, and knew its obstacles.
     std::vector<Obstacle> obstacles;  // Those that held its ports or fibres when it last found no room.
@@ -45,6 +46,11 @@ class PendingChanges {
 
   // `board` outlives this.
   explicit PendingChanges(const Board& board) : board_(board) {}
+
+  // For a new judge.
+  void take_over(const PendingChanges& planners);
+  // These wait no more, if they did.
+  void remove(std::span<const CrossConnect> circuits);
 
   // Each pin that the draft lacks becomes pending. Call it before the next, if both have news.
   void take_pins(const Claims& claims, std::span<const CrossConnect> pins);

@@ -40,6 +40,11 @@ void ReroutingDrains::set(Time now, Time asked_at, const DrainSet& drains, const
   }
 }
 
+void ReroutingDrains::take_over(Time now, const DrainSet& drains, const ReroutingDrains& planners) {
+  waiting_ = planners.waiting_;
+  set(now, kLongAgo, drains, planners.waits_);
+}
+
 void ReroutingDrains::begin_watch() {
   watched_ = {};
   proven_at_ = kNever;
@@ -150,7 +155,7 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
   verdict_ = {parts, RoomState::kOnTrial};
 }
 
-void ReroutingDrains::hear(Time now, const TrialNews& news) {
+void ReroutingDrains::hear(Time now, const TrialNews& news, bool weighs_traffic) {
   if (waits_.empty()) return;
   const Overflow& overflow = news.overflow;
   drops_.doubt_until(faults_.unsettled_until());
@@ -174,7 +179,8 @@ void ReroutingDrains::hear(Time now, const TrialNews& news) {
       (now < faults_.unsettled_until() || drops_.drops_anyway()))
     return;
   watched_ += time;
-  if ((has_seen_peaks(time) && !drops_.queues_grow()) || watched_ >= window_ + peaks_.span())
+  if ((weighs_traffic && has_seen_peaks(time) && !drops_.queues_grow()) ||
+      watched_ >= window_ + peaks_.span())
     proven_at_ = std::min(proven_at_, now);
   if (now - overflow.age >= proven_at_) verdict_ = {waits_.on_trial, RoomState::kFound};
 }

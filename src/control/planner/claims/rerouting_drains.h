@@ -22,7 +22,10 @@ class ReroutingDrains {
 
   // `asked_at` is of the waits that are new.
   void set(Time now, Time asked_at, const DrainSet& drains, const RoomWaits& waits);
-  void hear(Time now, const TrialNews& news);
+  // For a new judge.
+  void take_over(Time now, const DrainSet& drains, const ReroutingDrains& planners);
+  // As Trials::hear().
+  void hear(Time now, const TrialNews& news, bool weighs_traffic);
   void advance(Effort& effort) {
     if (!waits_.awaited.empty() && verdict_.parts.empty()) look(effort);
   }

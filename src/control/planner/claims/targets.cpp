@@ -4,6 +4,16 @@
 #include <utility>
 
 namespace heliostat::planning {
+namespace {
+
+Move with_evictions(const Move& made, const Move& evicted) {
+  Move move;
+  for (const CrossConnect old : evicted) move.push_back({old.spine, old.src, kNoTor});
+  move.insert(move.end(), made.begin(), made.end());
+  return move;
+}
+
+}  // namespace
 
 void Targets::take(const Claims& before, const Claims& claims) {
   // A forced drain may have removed a job's circuit that had nowhere else to go, and that can now return.
@@ -13,6 +23,17 @@ void Targets::take(const Claims& before, const Claims& claims) {
   if (claims.inherited || claims.schedule != before.schedule)
     begin_schedule(cross_connects(board_, claims.scheduled));
   if (pending_.take_steps(before, claims) || locks_anew) next_pass_ = Time::min();
+}
+
+void Targets::take_over(const Targets& planners) {
+  pins_ = planners.pins_;
+  swaps_ = planners.swaps_;
+  swap_of_ = planners.swap_of_;
+  scheduled_ = planners.scheduled_;
+  pending_.take_over(planners.pending_);
+  pauses_ = planners.pauses_;
+  obstacles_ = planners.obstacles_;
+  taken_unheard_ = planners.taken_unheard_;
 }
 
 void Targets::begin_schedule(std::span<const CrossConnect> earlier) {
@@ -98,18 +119,22 @@ void Targets::advance(Effort& effort, bool paused) {
   }
   pending_.find_oldest_wait();
   // Each pass is followed by a pause, so that blocked targets do not keep the leader busy, however many.
-  const Duration wasted = pending_.size() == queued_before_pass_ ? effort.now - pass_began_ : 0s;
+  const bool in_vain = pending_.size() == queued_before_pass_;
+  const Duration wasted = role() == Role::kPlanner ? kPauseWithJudge : 3 * (effort.now - pass_began_);
   if (next_pass_ == kNever || next_pass_ <= effort.now)
-    next_pass_ = effort.now + std::max(staging_.retry_after(), std::min(3 * wasted, kLongestPause));
+    next_pass_ =
+        effort.now + std::max(staging_.retry_after(), std::min(in_vain ? wasted : 0s, kLongestPause));
   if (waits()) effort.resume_at(next_pass_);
 }
 
 void Targets::flushed(SpineSet spines) {
+  if (all_drafted_ == 0) return;
   for_each_spine(spines, [&](Spine spine) { all_drafted_ -= std::exchange(drafted_[spine], 0); });
 }
 
 SpineSet Targets::drafted_spines() const {
   SpineSet spines = 0;
+  if (all_drafted_ == 0) return spines;
   for_each_spine(board_.draft().touched_spines(),
                  [&](Spine spine) { assign(spines, spine, drafted_[spine] > 0); });
   return spines;
@@ -143,7 +168,9 @@ std::optional<Move> Targets::evictions_for(const Move& made) const {
   if (ports.bundles() == nullptr) return Move();
   const CrossConnect circuit = made.front();
   const Swap* swap = swap_of(circuit);
+  const Move* permit = role() == Role::kPlanner ? staging_.permits().of(circuit) : nullptr;
   const std::function price = [&](CrossConnect old) {
+    if (permit != nullptr && std::ranges::count(*permit, old) > 0 && !is_pin(old)) return kEmpty;
     // A change that was forced in still counts as forced, but must not yield to another of its schedule.
     const bool is_sibling =
         !is_pin(circuit) &&
@@ -328,6 +355,8 @@ bool Targets::owes_a_circuit(Time now, Pending& pending) {
 // move.
 Move Targets::admit(Effort& effort, const Move& made, Pending& pending) {
   const CrossConnect circuit = made.front();
+  const bool is_new = !std::exchange(pending.was_seen, true) && !pending.is_inherited;
+  if (role() == Role::kPlanner && !is_new && staging_.permits().of(circuit) == nullptr) return {};
   const PlannerSettings& settings = board_.fabric().planner;
   const Duration waited = effort.now - pending.since;
   const bool on_time = waited < settings.stage_deadline + 2 * board_.flight_time();
@@ -343,6 +372,7 @@ Move Targets::admit(Effort& effort, const Move& made, Pending& pending) {
   if (std::ranges::any_of(made, [&](CrossConnect each) { return is_drained(each); }))
     return wait(Wait::kDrained);
   Move displaced = displaced_by(made);
+  if (staging_.permits().has_let_go(displaced)) return {};  // The next turn shows what became of those.
   if (settings.rollout == RolloutMode::kLoadAware &&
       std::ranges::any_of(displaced, [&](CrossConnect old) { return may_carry_unheard(old); }))
     return wait(Wait::kUnheard);
@@ -353,6 +383,7 @@ Move Targets::admit(Effort& effort, const Move& made, Pending& pending) {
   if (touches_stale(made, displaced) && !overdue) return wait(Wait::kUnheard);
   // Staging needs the loads as the moves so far have left them, unless nothing goes dark.
   board_.review(effort);
+  if (role() == Role::kPlanner) return admit_by_permit(effort, made);
   if (std::exchange(pending.is_inherited, false) && !paused_ && circuit.dst != kNoTor)
     guess_obstacles(effort, circuit, pending);
   const std::optional<Move> evicted = evictions_for(made);
@@ -366,9 +397,7 @@ Move Targets::admit(Effort& effort, const Move& made, Pending& pending) {
     return wait(Wait::kReplacement);
   if (!displaced.empty() || !pending.obstacles.empty()) ledger_.catch_up(effort);
   if (!staging_.forced(circuit) && owes_a_circuit(effort.now, pending)) return wait(Wait::kNoRoom);
-  Move move;
-  for (const CrossConnect old : *evicted) move.push_back({old.spine, old.src, kNoTor});
-  move.insert(move.end(), made.begin(), made.end());
+  Move move = with_evictions(made, *evicted);
   // A step that its traffic has held up was evidently not timed for a pause.
   const bool own = (circuit.dst != kNoTor || on_time) && !pending.was_held && !is_pin(circuit) &&
                    std::ranges::all_of(displaced, [&](CrossConnect old) { return is_scheduled(old); });
@@ -394,6 +423,19 @@ Move Targets::admit(Effort& effort, const Move& made, Pending& pending) {
   return wait(broken && staging_.refusal() != Wait::kDarkPorts ? Wait::kFault : staging_.refusal());
 }
 
+// A circuit that has yet to light carries nothing, and so needs no permit. But once a change has had to wait,
+// it needs one even for free ports, as only the judge knows whether the policy owes those to another pair.
+Move Targets::admit_by_permit(Effort& effort, const Move& made) {
+  const Move* permit = staging_.permits().of(made.front());
+  const auto may_go = [&](CrossConnect old) {
+    return !board_.lit(old) || (permit != nullptr && std::ranges::count(*permit, old) > 0);
+  };
+  const std::optional<Move> evicted = evictions_for(made);
+  if (!evicted || !std::ranges::all_of(displaced_by(made), may_go)) return {};
+  const Move move = with_evictions(made, *evicted);
+  return staging_.admit_with_room(effort.now, {move.data(), move.size()}) ? move : Move();
+}
+
 // The first circuit of a swap speaks for all of them.
 bool Targets::draft(Effort& effort, CrossConnect circuit, Pending& pending) {
   if (pending.since == kLongAgo) pending.since = effort.now;
@@ -410,6 +452,11 @@ bool Targets::draft(Effort& effort, CrossConnect circuit, Pending& pending) {
   }
   const Move move = admit(effort, made, pending);
   if (move.empty()) return false;
+  if (role() == Role::kJudge) {
+    staging_.permits().grant(circuit, displaced_by(made));
+    pending.wait = Wait::kTurn;
+    return false;
+  }
   for (const CrossConnect each : move) board_.connect(each);
   effort.urgent = true;
   for (const CrossConnect each : made) {
@@ -421,18 +468,36 @@ bool Targets::draft(Effort& effort, CrossConnect circuit, Pending& pending) {
 
 bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
   if (!board_.ports().has(circuit) && !draft(effort, circuit, pending)) return false;
-  if (circuit.dst != kNoTor) board_.set_ordered(circuit);
+  if (role() == Role::kJudge) {
+    staging_.permits().grant(circuit, {});  // So that the planner looks.
+    return false;
+  }
+  if (role() == Role::kPlanner) unreported_.push_back(circuit);
   if (holds(board_.draft().drafted(circuit.src), circuit.spine)) {
     ++drafted_[circuit.spine];
     ++all_drafted_;
   }
+  note_made(circuit);
+  return true;
+}
+
+void Targets::note_drafted(std::span<const CrossConnect> circuits) {
+  pending_.remove(circuits);
+  turns_left_ = std::min(turns_left_, pending_.size());
+  for (const CrossConnect circuit : circuits) {
+    for (const CrossConnect half : board_.ports().halves(circuit)) taken_unheard_.erase(half.pair());
+    if (board_.ports().has(circuit)) note_made(circuit);
+  }
+}
+
+void Targets::note_made(CrossConnect circuit) {
+  if (circuit.dst != kNoTor) board_.set_ordered(circuit);
   if (is_pin(circuit)) {
     board_.set_pinned(circuit, true);
   } else {
     scheduled_[Port{sender(circuit.src), circuit.spine}] = circuit.dst;
     if (circuit.dst != kNoTor) pauses_[circuit.pair()] = {};
   }
-  return true;
 }
 
 }  // namespace heliostat::planning

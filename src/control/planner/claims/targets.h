@@ -28,6 +28,13 @@ class Targets {
   void look_again() { next_pass_ = turns_left_ > 0 ? next_pass_ : Time::min(); }
   void flushed(SpineSet spines);
 
+  // A planner tells its judge which changes it has drafted, since the policy may soon move their ports again.
+  std::vector<CrossConnect> take_drafted() { return std::exchange(unreported_, {}); }
+  void note_drafted(std::span<const CrossConnect> circuits);
+  // For a new judge.
+  void take_over(const Targets& planners);
+  [[nodiscard]] bool is_in_pass() const { return waits() && turns_left_ > 0; }
+
   // As in Carried.
   [[nodiscard]] std::size_t left() const { return pending_.size() + all_drafted_; }
   [[nodiscard]] std::size_t steps_left() const { return pending_.steps() + all_drafted_; }
@@ -89,8 +96,11 @@ class Targets {
     return board_.fabric().planner.stage_deadline + (8 * board_.flight_time());
   }
   Move admit(Effort& effort, const Move& made, Pending& pending);
+  Move admit_by_permit(Effort& effort, const Move& made);
   bool draft(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
+  void note_made(CrossConnect circuit);
+  [[nodiscard]] Role role() const { return staging_.permits().role(); }
 
   Board& board_;
   Ledger& ledger_;
@@ -112,6 +122,7 @@ class Targets {
   std::size_t queued_before_pass_ = 0;
   std::array<std::size_t, kSpinesInSet> drafted_{};
   std::size_t all_drafted_ = 0;
+  std::vector<CrossConnect> unreported_;
 };
 
 }  // namespace heliostat::planning

@@ -35,6 +35,14 @@ void PeakRows::recall(DemandPeaks peaks) {
   outdate_all();
 }
 
+void PeakRows::take_over(const PeakRows& planners) {
+  peaks_ = planners.peaks_;
+  history_ = planners.history_;
+  now_ = planners.now_;
+  oldest_wait_ = planners.oldest_wait_;
+  outdate_all();
+}
+
 void PeakRows::advance(Time now) {
   now_ = std::max(now_, now);
   history_.advance(now_, [&] { return board_.total_traffic(); });

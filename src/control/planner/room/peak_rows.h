@@ -21,6 +21,8 @@ class PeakRows {
   PeakRows(const Board& board, Ledger& ledger);
 
   void recall(DemandPeaks peaks);
+  // For a new judge.
+  void take_over(const PeakRows& planners);
   void advance(Time now);
   // Call just before the board takes the row.
   void note(const RowView& row);

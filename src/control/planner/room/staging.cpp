@@ -3,13 +3,14 @@
 namespace heliostat::planning {
 
 Staging::Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults,
-                 Trials& trials)
+                 Trials& trials, Permits& permits)
     : board_(board),
       settings_(board.fabric().planner),
       bars_(ledger.bars()),
       peaks_(peaks),
       faults_(faults),
       trials_(trials),
+      permits_(permits),
       topology_(board.fabric()),
       for_now_(board, {board.rows(), board.bound_for(), ledger.loads()}, topology_,
                board.parts().for_planning()),
@@ -17,6 +18,12 @@ Staging::Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, cons
       fabric_cap_(static_cast<std::int64_t>(board.fabric().tors) * board.spines() *
                   settings_.dark_ports_percent / 100),
       dark_ports_(2 * board.fabric().tors) {}
+
+void Staging::take_over(const Staging& planners) {
+  forced_ = planners.forced_;
+  spared_ = planners.spared_;
+  drained_at_ = planners.drained_at_;
+}
 
 Room& Staging::for_now() {
   for_now_.refresh();
@@ -35,6 +42,20 @@ bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mo
   if (judge(now, move, since, mover, order)) return true;
   if (board_.conditions().ever_barred != 0 && !ends_by_itself(refusal_)) note_refused(now, move);
   return false;
+}
+
+bool Staging::admit_with_room(Time now, std::span<const CrossConnect> move) {
+  find_victims(move, Mover::kOperator);
+  if (victims_.empty()) return true;
+  refill(now);
+  if (!within_allowance(victims_, settings_.dark_ports_per_tor)) return refuse(Wait::kDarkPorts);
+  hold_dark(now, move.back(), victims_);
+  return true;
+}
+
+[[gnu::noinline]] bool Staging::is_permitted(Duration waited, std::span<const CrossConnect> move,
+                                             Mover mover) {
+  return permits_.allow_or_ask({{move.begin(), move.end()}, waited, mover}) || refuse(Wait::kNoRoom);
 }
 
 bool Staging::admits_shift(TorPair victim, const Room::Bounds& bounds, Shifted earlier) {
@@ -58,9 +79,13 @@ void Staging::note_refused(Time now, std::span<const CrossConnect> move) {
 }
 
 void Staging::note_spared(Time now, CrossConnect circuit) {
-  std::erase_if(refused_at_, [&](const auto& each) { return now > each.second + peaks_.span(); });
+  const auto is_old = [&](const auto& refused) { return now > refused.second + peaks_.span(); };
+  if (now > pruned_at_ + peaks_.span()) {
+    pruned_at_ = now;
+    std::erase_if(refused_at_, is_old);
+  }
   for (const CrossConnect half : board_.ports().halves(circuit)) {
-    if (refused_at_.contains(half.pair()))
+    if (const auto refused = refused_at_.find(half.pair()); refused != refused_at_.end() && !is_old(*refused))
       spared_[half.pair()] = {now, half.spine, peaks_.peak_of(half.pair())};
   }
 }
@@ -79,6 +104,7 @@ void Staging::note_spared(Time now, CrossConnect circuit) {
     return false;
   };
   if (mover == Mover::kRelief || std::ranges::none_of(move, is_spared)) return true;
+  if (has_judge()) return is_permitted(0s, move, mover);
   if (!find_relays(move).empty()) return false;
   find_victims(move, mover);
   const std::vector<Victim> victims = find_victims_at_peak(move, kLongAgo);
@@ -93,7 +119,9 @@ bool Staging::judge(Time now, std::span<const CrossConnect> move, Time since, Mo
     return each.dst != kNoTor && board_.on_drained_port(each.pair());
   };
   if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained)) {
-    if (only_replaces_drained(move) && takes_needed_relay(move)) return refuse(Wait::kNoRoom);
+    if (only_replaces_drained(move) &&
+        (has_judge() ? !is_permitted(now - since, move, mover) : takes_needed_relay(move)))
+      return refuse(Wait::kNoRoom);
     // The other rollouts accept the losses of a dark time, but a drain may cause no lasting ones.
     if (settings_.rollout != RolloutMode::kLoadAware) {
       find_victims(move, mover);
@@ -242,6 +270,7 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
 // by the newest rows.
 [[gnu::noinline]] bool Staging::has_room_for_good(Duration waited, std::span<const CrossConnect> move,
                                                   const Room::Claim& present, Order order) {
+  if (has_judge()) return is_permitted(waited, move, mover_);
   const auto fits_now = [&] { return present.victims.empty() || has_room(for_now(), present); };
   // Traffic that is being dropped does not wait for traffic that may return.
   const auto relieves = [&] { return present.gainer && loses_traffic(*present.gainer); };

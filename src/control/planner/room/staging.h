@@ -9,14 +9,11 @@
 #include "control/planner/board/circuit_faults.h"
 #include "control/planner/room/outlook.h"
 #include "control/planner/room/peak_rows.h"
+#include "control/planner/room/permits.h"
 #include "control/planner/room/room.h"
 #include "control/planner/room/trials.h"
 
 namespace heliostat::planning {
-
-// A policy's move gains traffic, so putting it off has a cost. An operator's need not. kRelief is a policy's
-// move for a pair of which loses_traffic() holds.
-enum class Mover : std::uint8_t { kPolicy, kRelief, kOperator };
 
 // What is known of the request behind an operator's move.
 struct Order {
@@ -36,10 +33,14 @@ class Staging {
  public:
   // The arguments outlive this.
   Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults,
-          Trials& trials);
+          Trials& trials, Permits& permits);
+  // For a new judge.
+  void take_over(const Staging& planners);
 
   // Whether a move that has been wanted `since` may be made now. If so, the caller must make it.
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order = {});
+  // The same for an operator's move whose room is not in question: only the allowance of dark ports counts.
+  bool admit_with_room(Time now, std::span<const CrossConnect> move);
   // Gives back the allowance of dark ports that earlier moves no longer use. admit() does so itself.
   void refill(Time now);
   // For the placer, which is ahead of the board: whether a loaded circuit may move to another spine. It has
@@ -70,6 +71,7 @@ class Staging {
   void note_spared(Time now, CrossConnect circuit);
   [[nodiscard]] bool was_spared(TorPair pair) const { return !spared_.empty() && spared_.contains(pair); }
   [[nodiscard]] const PeakRows& peaks() const { return peaks_; }
+  [[nodiscard]] Permits& permits() { return permits_; }
   [[nodiscard]] Outlook& outlook() { return outlook_; }
   // Why the last move that was refused has to wait.
   [[nodiscard]] Wait refusal() const { return refusal_; }
@@ -111,6 +113,8 @@ class Staging {
   Room& for_now();
   Room& for_good();
   bool refuse(Wait wait);
+  [[nodiscard]] bool has_judge() const { return permits_.role() == Role::kPlanner; }
+  bool is_permitted(Duration waited, std::span<const CrossConnect> move, Mover mover);
   bool judge(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order);
   bool may_replace_spared(std::span<const CrossConnect> move, Mover mover);
   void note_refused(Time now, std::span<const CrossConnect> move);
@@ -151,6 +155,7 @@ class Staging {
   PeakRows& peaks_;
   const CircuitFaults& faults_;
   Trials& trials_;
+  Permits& permits_;
   Topology topology_;
   Room for_now_;
   Room for_good_;
@@ -163,6 +168,7 @@ class Staging {
   std::vector<CrossConnect> forced_;  // Sorted.
   std::vector<Hold> holds_;
   std::map<TorPair, Time> refused_at_;  // Of the replacements of drained circuits.
+  Time pruned_at_ = kLongAgo;
   std::map<TorPair, Spared> spared_;
   Time drained_at_ = kLongAgo;
   Time unheard_at_ = kLongAgo;

@@ -24,6 +24,27 @@ Duration window_of_trials(const Fabric& fabric) {
 Trials::Trials(Board& board, PeakRows& peaks, const CircuitFaults& faults)
     : board_(board), peaks_(peaks), faults_(faults), window_(window_of_trials(board.fabric())) {}
 
+void Trials::stop() {
+  end_where([](CrossConnect, const Rest&) { return true; });
+  removed_.clear();
+  hold_.reset();
+  stop_watching();
+}
+
+void Trials::stop_watching() {
+  watching_ = has_failed_ = false;
+  drops_ = DropWatch(window_);
+  forgive();
+  shortest_hold_ = {};
+}
+
+void Trials::take_over(const Trials& planners) {
+  enabled_ = planners.enabled_;
+  sees_all_drops_ = planners.sees_all_drops_;
+  passed_ = planners.passed_;
+  number_ = planners.number_;
+}
+
 std::optional<Wait> Trials::ask(std::span<const CrossConnect> circuits, const Request& request) {
   if (!enabled_) return std::nullopt;
   std::vector<CrossConnect> untried;
@@ -111,7 +132,7 @@ void Trials::give_back(std::span<const CrossConnect> circuits) {
   end_where([&](CrossConnect circuit, const Rest&) { return named.contains(circuit); });
 }
 
-void Trials::hear(Time now, const TrialNews& news) {
+void Trials::hear(Time now, const TrialNews& news, bool weighs_traffic) {
   if (!watching_) return;
   now_ = std::max(now_, now);
   if (!drops_.ready() || unproven_ >= limit_) turn_ended_at_ = now;
@@ -127,7 +148,7 @@ void Trials::hear(Time now, const TrialNews& news) {
   if (drops_.drops_more() || starves_a_sender()) return fail();
   begin_again(news.broken);
   if (board_.conditions().tors_unheard == 0 && !counts_late_)
-    count_quiet(news.overflow.lingers ? Duration() : time, news);
+    count_quiet(news.overflow.lingers ? Duration() : time, news, weighs_traffic);
   end_where([&](CrossConnect circuit, const Rest& rest) {
     if (!rest.passed || !rest.for_pair) return now > rest.watched_at + window_;
     passed_[circuit] = now;
@@ -145,14 +166,14 @@ void Trials::begin_again(std::span<const SpineId> spines) {
   }
 }
 
-void Trials::count_quiet(Duration time, const TrialNews& news) {
-  peaks_.refresh();
+void Trials::count_quiet(Duration time, const TrialNews& news, bool weighs_traffic) {
+  if (weighs_traffic) peaks_.refresh();
   const bool queues_grow = drops_.queues_grow();
-  const bool is_level = !queues_grow && all_send_at_peak();
+  const bool is_level = !queues_grow && (!weighs_traffic || all_send_at_peak());
   // Drops begin early in a window. The remainder is for word of them, and needs no traffic.
   const Duration least_loaded = is_wary() ? window_ : window_ / 3;
-  const bool awaits_traffic = needs_traffic();
-  const bool in_lull = awaits_traffic && peaks_.in_lull();
+  const bool awaits_traffic = weighs_traffic && needs_traffic();
+  const bool in_lull = !weighs_traffic || (awaits_traffic && peaks_.in_lull());
   const Time resumed_at = awaits_traffic ? peaks_.resumed_at() : kLongAgo;
   for (auto& [circuit, rest] : resting_) {
     if (news.number < rest.number ||
@@ -173,7 +194,7 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
     // A pause empties the queues, and hides their growth until it has left the window. So they have stopped
     // growing only after a whole window with no pause.
     if (queues_grow) rest.growing += time;
-    rest.level = is_level ? rest.level + time : Duration();
+    rest.level = is_level ? rest.level + (weighs_traffic ? time : 0s) : Duration();
     if (rest.level >= window_) rest.growing = {};
     const bool settled = !queues_grow && rest.growing < window_;
     const bool proven = (loaded && settled) || now_ >= rest.since + window_ + kLongestTrial;
@@ -268,11 +289,7 @@ void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted, const Wan
               }) > 0;
   if (hold_ && oldest_wait > hold_->since) hold_.reset();
   review_hold();
-  if (oldest_wait != kNever || !resting_.empty() || !removed_.empty()) return;
-  watching_ = has_failed_ = false;
-  drops_ = DropWatch(window_);
-  forgive();
-  shortest_hold_ = {};
+  if (oldest_wait == kNever && resting_.empty() && removed_.empty()) stop_watching();
 }
 
 // Where the fabric drops anyway, the failures may have been chance.

@@ -36,6 +36,10 @@ class Trials {
     enabled_ = true;
     sees_all_drops_ = sees_all_drops;
   }
+  // Gives every circuit back, and forgets what the trials so far have shown.
+  void stop();
+  // For a new judge, whose planner has done that.
+  void take_over(const Trials& planners);
   [[nodiscard]] bool is_enabled() const { return enabled_; }
   [[nodiscard]] bool sees_all_drops() const { return sees_all_drops_; }
   // Empty if the circuits may go now. Otherwise it rests them if it can, and the caller must ask again.
@@ -55,7 +59,9 @@ class Trials {
   [[nodiscard]] bool is_wary() const { return failures_ > 0 || shortest_hold_ > 0s; }
   [[nodiscard]] bool drops_anyway() const { return drops_.drops_anyway(); }
 
-  void hear(Time now, const TrialNews& news);
+  // To tell whether the fabric has its traffic takes a pass over the peaks, which a judge that has fallen
+  // behind cannot afford for each report. Without that, the time counts as quiet, but as a lull.
+  void hear(Time now, const TrialNews& news, bool weighs_traffic);
   // `oldest_wait` is as in PeakRows. `wanted` says whether some change that waits would remove a circuit.
   // `swapped` says whether one is pinned only until a swap takes its place.
   void advance(Time now, Time oldest_wait, const Wanted& wanted, const Wanted& swapped);
@@ -92,12 +98,13 @@ class Trials {
   void begin(CrossConnect circuit, const Request& request);
   void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
   void begin_again(std::span<const SpineId> spines);
-  void count_quiet(Duration time, const TrialNews& news);
+  void count_quiet(Duration time, const TrialNews& news, bool weighs_traffic);
   [[nodiscard]] bool has_paused(TorPair pair) const;
   [[nodiscard]] bool all_send_at_peak() const;
   [[nodiscard]] bool starves_a_sender() const;
   void fail();
   void forgive();
+  void stop_watching();
   void review_hold();
   [[nodiscard]] IdVector<TorId, Rate> peak_loads();
 
