@@ -177,7 +177,7 @@ With `buffer_mib = 512`, for which `cluster init` set `stale_after_ms` to 371. *
 The wait was alike everywhere: in the first run, half of the hosts had a p50 of 75 ms for it, and 90% had 80. The leader lost 4% and 0% of its time, and used 2.2 of its 6 cores. No role's median machine was idle for under a quarter of its time.
 So it is a standing queue between the hosts and the planner, and not noise. One machine does this size with a p50 of 12 ms.
 
-It was not traced, since an incomplete record has no table of hops. The leader made 1,400 to 1,700 stages, against 4,400 at 4,096 ToRs, and the collectors sent 85 MB a second, against 27. The planner's thread and the collectors' pace are the first things to look at.
+It was not traced, since an incomplete record has no table of hops. The leader made 1,400 to 1,700 stages, against 4,400 at 4,096 ToRs, and the collectors sent 85 MB a second, against 27. It was [traced later](stalls-and-the-planner.md), to the planner's thread.
 Three hosts in one run, and one in the other, were never fed: 6 s were too few for a slow machine to load the trace. They account for about 2.6 and 0.9 points of the unmet needs.
 
 ## The targets

@@ -26,9 +26,11 @@ A switch that has stalled counts as slow for a second, and the planner uses its 
 I expected that to end the tail, and it gained 5 ms. **A slow quarter of the spines still got 8% of the new circuits.** In a sample of eight, the two ends held 6 to 12 circuits each, and in seven no prompt spine had a free port at both.
 So the verdict on a slow switch comes sooner, too. On a noisy network a 7 ms silence is common, and would keep every switch slow for good, so only a silence of the full 20 ms renews the second.
 
-The aim of 8 ms over calm is missed by 3 to 4. What is left is for the planner: to take a light circuit's port on a prompt spine, or move one circuit, before it uses a slow spine.
+The aim of 8 ms over calm is missed by 3 to 4. What is left is for the planner: to take a light circuit's port on a prompt spine, or move one circuit, before it uses a slow spine. [A second circuit](stalls-and-the-planner.md#slow-switches) later did it instead.
 
 ## Leaders
+
+[A later rule](the-calmest-leads.md) has replaced the comparison below.
 
 | How to tell that a replica loses its processor | Outcome |
 |---|---|
