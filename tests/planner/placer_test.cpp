@@ -171,6 +171,20 @@ TEST_P(PlacerTest, EachBurstHasTheWholeAllowanceOfDarkPorts) {
   }
 }
 
+TEST_P(PlacerTest, MeetsABurstBesideADrainThatStands) {
+  Fabric slow_front = fabric();
+  slow_front.planner.work_per_stage = 100;
+  start(slow_front);
+  rig_->drain({{{.spine = rig_->spine(1)}}});
+  rig_->run(10s);
+  ASSERT_EQ(circuits_lacking(*rig_), 0);
+  burst();
+  EXPECT_LE(circuits_lacking(*rig_), Matchings::kTors);
+  rig_->run(200ms);
+  EXPECT_EQ(circuits_lacking(*rig_), 0);
+  EXPECT_EQ(std::ranges::count(rig_->wiring().circuits(), rig_->spine(1), &Circuit::spine), 0);
+}
+
 TEST_P(PlacerTest, UsesNoFailedPortAndASlowSpineLast) {
   start(fabric());
   for (int tor = 0; tor < Matchings::kTors; tor += 8)

@@ -60,6 +60,12 @@ TEST_F(RationingTest, SlowMovesUnderALightLoadOnlyTellTheDelay) {
   EXPECT_EQ(interval(), 0s);
 }
 
+TEST_F(RationingTest, ANewLeaderGoesOnWithOneThatItsFirstRowsShow) {
+  rationing_.note_rows(now_, std::array{RowView{.partial = true}});
+  run(1ms, 0ms);
+  EXPECT_GT(interval(), 0s);
+}
+
 TEST_F(RationingTest, ItIsLiftedWhileAChangeWaits) {
   run(60ms, 7ms);
   rationing_.withhold(true);

@@ -249,7 +249,7 @@ class Collector final : public Node {
     if (interest.leading && std::exchange(exact_, interest.exact) != interest.exact) {
       for (Row& row : rows_) row.minor_change_at = kLongAgo;
     }
-    if (interest.leading || led) ration_ = interest.ration;
+    if (interest.leading) ration_ = interest.ration;
     if (interest.orders) {
       // A new drain is judged by the next reports.
       if (!interest.orders->waiting.empty() && (!orders_ || orders_->id != interest.orders->id)) {

@@ -137,12 +137,13 @@ class StagedPlanner final : public Planner {
   }
 
  private:
-  // The placer knows nothing of operators' changes, nor of a planner that cannot keep up.
+  // The placer knows nothing of operators' changes that are under way, nor of a planner that cannot keep up.
   [[nodiscard]] bool may_place_ahead() {
     const Claims& claims = reconciler_.claims();
     return reconciler_.is_up_to_date() && !claims.paused && !earlier_moves_ && targets_.left() == 0 &&
-           claims.drains.empty() && !claims.restart.spine && reconciler_.unreturned().stage.changes.empty() &&
-           !rationing_.sheds(board_.reviewed_at()) && bursts_.new_rows() <= pace_.rows();
+           reconciler_.oldest_wait() == kNever && !claims.restart.spine &&
+           reconciler_.unreturned().stage.changes.empty() && !rationing_.sheds(board_.reviewed_at()) &&
+           bursts_.new_rows() <= pace_.rows();
   }
 
   void flush(Time now, SpineSet spines, Plan& plan) {

@@ -33,6 +33,8 @@ class Bars {
   // Overfull sides whose load may have changed. The reader removes them.
   [[nodiscard]] WorkList<Side>& overfull() { return overfull_; }
 
+  // How full the other paths of the whole fabric are, in percent of what they can be loaded to.
+  [[nodiscard]] std::int64_t fabric_percent() const { return fabric_fill_ * 100 / kFull; }
   // Whether the side's other paths are so full that it should have circuits to relay over.
   [[nodiscard]] bool is_short(Side side) const { return any_short() && short_for_[side] != 0; }
   [[nodiscard]] bool is_short(TorPair pair) const {

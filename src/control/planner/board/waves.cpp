@@ -8,11 +8,22 @@ int ports_in_wave(const Board& board, TorId src) {
   return static_cast<int>((fabric.demand_aware_port_count(fabric.classes.of(src)) + 1) / 2);
 }
 
+// The second wave is a dark time late, which traffic that moves on within a few of them cannot make up for.
+bool keeps_circuits_long(const Board& board, TorId src) {
+  constexpr int kFlightsToRepay = 8;
+  bool has_old = false;
+  for_each_spine(board.draft().lit(src) & board.working(src), [&](Spine spine) {
+    const CrossConnect circuit{spine, src, board.ports().peer(sender(src), spine)};
+    has_old |= board.draft().age(board.reviewed_at(), circuit) >= kFlightsToRepay * board.flight_time();
+  });
+  return has_old;
+}
+
 }  // namespace
 
 bool moves_in_waves(const Board& board, const Bars& bars, TorId src, Rate dark, Rate remainder) {
   return bars.is_short(sender(src)) && dark > board.fabric().circuit_rate(src) * ports_in_wave(board, src) &&
-         bars.overflows_while_dark(src, dark, remainder);
+         bars.overflows_while_dark(src, dark, remainder) && keeps_circuits_long(board, src);
 }
 
 bool moves_in_waves(const Board& board, const Bars& bars, TorId src) {

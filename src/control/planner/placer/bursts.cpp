@@ -19,6 +19,7 @@ std::size_t slice_of_burst(const Fabric& fabric) { return std::max<std::size_t>(
 
 Bursts::Bursts(Board& board, const Ledger& ledger, Staging& staging, Intake intake)
     : board_(board),
+      bars_(ledger.bars()),
       staging_(staging),
       intake_(std::move(intake)),
       placer_(suits_placer(board.fabric()) ? make_placer(board, ledger, staging) : nullptr),
@@ -84,8 +85,13 @@ bool Bursts::is_burst() const {
 
 // Once the board has caught up, the placer may begin again for the rest of the same burst. After a flight
 // time it rests for half as long, which gives the advisers their turn.
+//
+// The placer takes needs in the order of their rows. Where the other paths are about full, a need that it
+// leaves loses traffic, so there the front must put the heaviest first.
 bool Bursts::can_begin(Time now) const {
-  return placer_ && (has_rested(now) || now < began_ + board_.flight_time() / 2) && !board_.rows_wait() &&
+  constexpr std::int64_t kAboutFullPercent = 90;
+  return placer_ && bars_.fabric_percent() < kAboutFullPercent &&
+         (has_rested(now) || now < began_ + board_.flight_time() / 2) && !board_.rows_wait() &&
          board_.draft().touched_spines() == 0;
 }
 

@@ -44,6 +44,7 @@ class Bursts {
   void replay(const Inbox::Circuits& stage);
 
   Board& board_;
+  const Bars& bars_;
   Staging& staging_;
   Intake intake_;
   std::unique_ptr<Placer> placer_;  // If null, news goes straight to the board.

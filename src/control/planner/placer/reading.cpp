@@ -172,6 +172,7 @@ void MaskPlacer<Mask>::find_needs(std::size_t from, Effort& effort) {
   const auto must_wait = [&](const Lack& lack) {
     const Ports& ports = sides_[sender(lack.pair.src)];
     return board_.conditions().stale(lack.pair) || ledger_.wait_to_connect(lack.pair) > 0s ||
+           staging_.was_spared(lack.pair) ||
            (ledger_.bars().any_short() &&
             moves_in_waves(board_, ledger_.bars(), lack.pair.src, Rate(ports.uncarried), ports.remainder));
   };

@@ -25,6 +25,7 @@ Rationing::Rationing(const Fabric& fabric, const MoveTimes& moves)
       light_move_(flight_) {}
 
 void Rationing::note_plan(Time now, std::int64_t changes, Time left_since, bool needs_wait) {
+  if (is_new()) inherit(now);
   needs_wait_since_ = needs_wait ? std::min(needs_wait_since_, now) : kNever;
   const Duration wait =
       now - std::min({std::exchange(oldest_row_, kNever), left_since, needs_wait_since_, now}) + took_;
@@ -33,6 +34,21 @@ void Rationing::note_plan(Time now, std::int64_t changes, Time left_since, bool 
   tally_.changes += changes;
   if (now >= tally_.began + period_) review(now);
   if (withheld_ || now >= lapses_at_) ration_.reset();
+}
+
+// The first rows show whether an earlier leader had a ration. A new one that lifted it would be flooded just
+// as it takes office, and might soon lose that in turn.
+void Rationing::inherit(Time now) {
+  tally_.began = now;
+  if (held_back_at_ == kLongAgo) return;
+  credits_ = kLightLoad;
+  lapses_at_ = now + kRationLasts;
+  publish(flight_);
+}
+
+void Rationing::publish(Duration delay) {
+  ration_ = {.delay = std::chrono::floor<std::chrono::milliseconds>(std::min(delay, Ration::kLongest)),
+             .interval = credits_ == 0 ? 0s : Duration(1s) * tors_ / credits_};
 }
 
 void Rationing::review(Time now) {
@@ -54,9 +70,7 @@ void Rationing::review(Time now) {
   if (is_late && (credits_ == 0 || credits_ > 2 * served)) credits_ = std::max<std::int64_t>(served, 1);
   if (credits_ > 0) adjust(wait + move - light_move_, served);
   // The delay is the one that the ration leads to. A move's time includes that of its own plan.
-  const Duration delay = std::min(move + std::min(wait, allowed_) / 2, Ration::kLongest);
-  ration_ = {.delay = std::chrono::floor<std::chrono::milliseconds>(delay),
-             .interval = credits_ == 0 ? 0s : Duration(1s) * tors_ / credits_};
+  publish(move + (std::min(wait, allowed_) / 2));
 }
 
 // A ration takes about two periods to show, so steps are small unless it is far too low. It is not cut while

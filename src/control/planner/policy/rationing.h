@@ -30,7 +30,7 @@ class Rationing {
 
   void note_rows(Time heard_at, std::span<const RowView> rows) {
     if (!rows.empty()) oldest_row_ = std::min(oldest_row_, heard_at);
-    if (ration_ && std::ranges::any_of(rows, &RowView::partial)) held_back_at_ = heard_at;
+    if ((ration_ || is_new()) && std::ranges::any_of(rows, &RowView::partial)) held_back_at_ = heard_at;
   }
   // A plan has been made. The rows that it left for lack of time have waited since `left_since`, and
   // `needs_wait` is as in Effort.
@@ -48,6 +48,9 @@ class Rationing {
     std::int64_t changes = 0;
   };
 
+  [[nodiscard]] bool is_new() const { return tally_.began == kLongAgo; }
+  void inherit(Time now);
+  void publish(Duration delay);
   void review(Time now);
   void adjust(Duration late_by, std::int64_t served);
 
