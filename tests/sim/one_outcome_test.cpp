@@ -13,9 +13,9 @@ enum class Asked : std::uint8_t {
   kDrain,
   kSchedule,
   kPin,
+  kReserve,
   // These have no dry run.
   kRollback,
-  kReserve,
   kPause,
   kUndrain,
   kUnpin,
@@ -130,6 +130,12 @@ class OneOutcome : public Carrying,
   }
 
   Outcome in_dry_run() {
+    if (kind() == Asked::kReserve) {
+      OperatorRequest preview = request_;
+      preview.id = RequestId(902);
+      preview.dry_run = true;
+      return end(start(OperatorCall(replicas_, preview, kWatchedFor))).outcome;
+    }
     const Checked<DryRun> run =
         dry_run(site_, end(begin(ShowSituation{})).situation.value(), request_, steady_losses);
     if (!run) return refusal_for(run.error()).outcome;
@@ -160,7 +166,8 @@ TEST_P(OneOutcome, BothEnginesAndADryRunAgree) {
   const std::vector<Circuit> circuits = end(begin(ShowWiring{})).wiring.value().committed;
   if (earlier_) begin(*earlier_);
   wait(kAskedAt - kEarlierAt);
-  const std::optional<Outcome> foreseen = kind() <= Asked::kPin ? std::optional(in_dry_run()) : std::nullopt;
+  const std::optional<Outcome> foreseen =
+      kind() <= Asked::kReserve ? std::optional(in_dry_run()) : std::nullopt;
   const OperatorReply reply = end(start(OperatorCall(replicas_, request_, kWatchedFor)));
   RecordProperty("outcome", std::string(name_of(reply.outcome)));
   SCOPED_TRACE(reply.text);

@@ -18,20 +18,13 @@ Wiring wiring_of(const CommittedState& state, std::span<const Circuit> circuits)
   return wiring;
 }
 
-// Another circuit that holds one of the change's ports.
-std::optional<Circuit> in_way_of(const Wiring& wiring, const Change& change) {
-  std::optional<Circuit> first;
-  for_each_displaced(wiring, change, [&](const Circuit& circuit) { first = first.value_or(circuit); });
-  return first;
-}
-
 Checked<> check_change(const CommittedState& state, const Wiring& pinned, const Change& change) {
   if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
   if (const auto part =
           state.facts().drains.covering(state.cabling(), {change.spine, change.src, change.dst});
       part && change.dst != kNoTor)
     return because(Reason::kDrained, bad_input("{} is drained; undrain it first", part->name()));
-  const std::optional<Circuit> pin = in_way_of(pinned, change);
+  const std::optional<Circuit> pin = first_displaced(pinned, change);
   if (!pin) return {};
   if (const Reservation* holder = state.reservations().holder_of(*pin)) {
     return because(Reason::kReserved, bad_input("it would displace the circuit from ToR {} to ToR {} on "
@@ -51,7 +44,7 @@ Checked<> check_unpins(const CommittedState& state, const Wiring& staying, const
     if (!state.steers(named.spine) ||
         (state.fabric().demand_aware.duplex && state.is_pinned({named.spine, named.dst, named.src})))
       continue;
-    const std::optional<Circuit> pin = in_way_of(staying, {named.spine, named.src, named.dst});
+    const std::optional<Circuit> pin = first_displaced(staying, {named.spine, named.src, named.dst});
     if (!pin) continue;
     return because(
         Reason::kPinned,
@@ -110,7 +103,7 @@ Checked<> check_pins(const CommittedState& state, const SetPins& request) {
   Wiring asked(state.fabric());
   for (const auto& [spine, src, dst] : request.pin) {
     HELIO_TRY(check_change(state, pinned, {spine, src, dst}));
-    if (const std::optional<Circuit> other = in_way_of(asked, {spine, src, dst})) {
+    if (const std::optional<Circuit> other = first_displaced(asked, {spine, src, dst})) {
       return bad_input("it pins both ToR {} to ToR {} and ToR {} to ToR {} on spine {}, which share a port",
                        other->src, other->dst, src, dst, spine);
     }
@@ -182,10 +175,10 @@ std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const 
   if (jobs.standing().empty()) return std::nullopt;
   std::set<SpineId> spines_seen;
   const auto clash_of = [&](const Change& change, bool moves) -> std::optional<BlockedChange> {
-    std::optional<Circuit> held = moves ? in_way_of(jobs.wiring(), change) : std::nullopt;
+    std::optional<Circuit> held = moves ? first_displaced(jobs.wiring(), change) : std::nullopt;
     if (step.stage.blackout && spines_seen.insert(change.spine).second) {
       for (const TorId src : jobs.wiring()[change.spine].tors()) {
-        if (!held) held = in_way_of(jobs.wiring(), {change.spine, src, kNoTor});
+        if (!held) held = first_displaced(jobs.wiring(), {change.spine, src, kNoTor});
       }
     }
     return held ? std::optional(blocked_by(*jobs.holder_of(*held), *held, change)) : std::nullopt;
@@ -200,7 +193,7 @@ std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const 
     if (!job.is_rearranging()) continue;
     const Wiring way_back = wiring_of(state, job.swapped());
     for (const Change& change : step.stage.changes) {
-      if (const std::optional<Circuit> old = in_way_of(way_back, change))
+      if (const std::optional<Circuit> old = first_displaced(way_back, change))
         return blocked_by(job, *old, change);
     }
   }
@@ -208,7 +201,7 @@ std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const 
 }
 
 std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const Change& change) {
-  const std::optional<Circuit> held = in_way_of(state.reservations().wiring(), change);
+  const std::optional<Circuit> held = first_displaced(state.reservations().wiring(), change);
   if (!held) return std::nullopt;
   return blocked_by(*state.reservations().holder_of(*held), *held, change);
 }

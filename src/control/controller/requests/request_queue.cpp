@@ -31,7 +31,7 @@ RequestQueue::RequestQueue(const LeaderView& view, Rollout& rollout, const Drain
       proposer_(proposer),
       date_(std::move(date)),
       counts_(view.site),
-      watch_(state_, view.switches, rollout, drains, proposer),
+      watch_(state_, view.switches, rollout, drains, reservations, proposer),
       open_(inherited_requests(state_)) {}
 
 // A request that is committing stays open, as the next must be checked against it. So may one that the
@@ -120,17 +120,10 @@ std::optional<OperatorReply> RequestQueue::progress(Time now, OpenRequest& open,
       return refusal_for({{.message = "another request overtook it: try again"}, Reason::kBusy});
     open.phase = Phase::kRollingOut;
   }
-  std::optional<OperatorReply> reply = outcome(now, open);
+  std::optional<OperatorReply> reply = watch_.outcome(now, open);
   if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
     reply->text = reply->text.empty() ? open.note : open.note + "; " + reply->text;
   return reply;
-}
-
-std::optional<OperatorReply> RequestQueue::outcome(Time now, OpenRequest& open) {
-  if (!asks_for<Reserve>(open.request)) return watch_.outcome(now, open);
-  // A stage from before the reservation may yet move a circuit that is lit now.
-  if (rollout_.winding_down()) return std::nullopt;
-  return reservations_.outcome(now, open.request, open.awaited.cursor);
 }
 
 Checked<bool> RequestQueue::begin(Time now, OpenRequest& open, RequestFront& front, Outbox& out) {

@@ -68,7 +68,6 @@ class RequestQueue {
   Checked<> record_and_submit(Time now, OpenRequest& open, std::optional<Checked<Entry>> checked,
                               RequestFront& front, Outbox& out);
   Checked<Entry> checked_entry(Time now, OpenRequest& open, RequestFront& front);
-  std::optional<OperatorReply> outcome(Time now, OpenRequest& open);
 
   LeaderView view_;
   const CommittedState& state_;

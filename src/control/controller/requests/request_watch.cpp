@@ -50,9 +50,10 @@ bool is_followed_by_its_ports(const CommittedState& state, RequestId id) {
   return followed != state.followed().end() && followed->kind != UnheldRequest::Kind::kEarlierWiring;
 }
 
+OperatorReply replaced(std::string why) { return {.outcome = Outcome::kReplaced, .text = std::move(why)}; }
+
 OperatorReply undone_reply() {
-  return {.outcome = Outcome::kReplaced,
-          .text = "a later request undid it before the switches were seen to hold it"};
+  return replaced("a later request undid it before the switches were seen to hold it");
 }
 
 // Has all of the request that is looked at, but for its ports.
@@ -91,6 +92,7 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
   if (const std::string& halted = state_.facts().halted;
       !halted.empty() && open.client && asks_for<Restore>(request) && state_.stands(request.id))
     return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
+  if (asks_for<Reserve>(request)) return await_job(now, open);
   if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(request.id, *change);
   if (const auto* change = std::get_if<ChangeCredential>(&request.body))
     return credential_outcome(state_.facts().keyring, *change);
@@ -116,18 +118,16 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
 }
 
 std::optional<OperatorReply> RequestWatch::await_drain(RequestId id, const SetDrained& change) const {
-  const auto replaced = [] {
-    return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
-  };
   const DrainSet& drains = state_.facts().drains;
   bool waits = false;
   for (const Drain& part : change.parts().parts) {
     const std::optional<std::size_t> index = drains.index_of(part);
-    if (index.has_value() != change.drained) return replaced();
+    if (index.has_value() != change.drained) return replaced("a later request has undone it");
     waits |= index && !drains_.views()[*index].waits.empty();
   }
   // The drain that waits may be a later request's.
-  if (waits && state_.facts().history.was_undrained(id) == true) return replaced();
+  if (waits && state_.facts().history.was_undrained(id) == true)
+    return replaced("a later request has undone it");
   if (change.drained) return waits ? std::nullopt : std::optional(OperatorReply());
   const auto [spine, tor, device] = change.part;
   const auto overlaps = std::ranges::find_if(drains.parts, [&](const Drain& other) {
@@ -138,13 +138,30 @@ std::optional<OperatorReply> RequestWatch::await_drain(RequestId id, const SetDr
   return OperatorReply{.text = overlaps == drains.parts.end() ? "" : overlaps->name() + " is still drained"};
 }
 
+std::optional<OperatorReply> RequestWatch::await_job(Time now, OpenRequest& open) const {
+  if (rollout_.winding_down()) return std::nullopt;
+  const auto& asked = std::get<Reserve>(open.request.body);
+  const Reservation* own = state_.reservations().find(asked.job);
+  if (asked.pairs.empty()) return OperatorReply{.text = own == nullptr ? "the job has no reservation" : ""};
+  if (own == nullptr) return replaced("it has ended");
+  if (!own->ended.empty()) return replaced("it has ended, as " + own->ended);
+  if (own->request != open.request.id && own->pairs != asked.pairs)
+    return replaced("a later request has reserved other pairs for the job");
+  if (own->lacks > 0) return std::nullopt;
+  std::size_t& cursor = open.awaited.cursor;
+  for (std::size_t left = own->circuits.size(); left > 0; --left, ++cursor) {
+    cursor %= own->circuits.size();
+    if (!switches_.lit(own->circuits[cursor])) return std::nullopt;
+  }
+  return OperatorReply{.reservations = {jobs_.view_of(now, *own, true)}};
+}
+
 std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& open) const {
   const OperatorRequest& request = open.request;
   if (!state_.stands(request.id)) {
     const RememberedRequest* known = state_.find_request(request.id);
     if (known == nullptr || known->end != RequestEnd::kReplaced) return undone_reply();
-    return OperatorReply{.outcome = Outcome::kReplaced,
-                         .text = "another schedule replaced it before it had finished"};
+    return replaced("another schedule replaced it before it had finished");
   }
   if (awaits_a_restore(state_, request)) return std::nullopt;
   if (const auto* pause = std::get_if<SetPaused>(&request.body);

@@ -3,20 +3,28 @@
 #include "control/controller/live/rollout.h"
 #include "control/controller/requests/drain_watch.h"
 #include "control/controller/requests/open_requests.h"
+#include "control/controller/reservations/reservation_keeper.h"
 
 namespace heliostat {
 
 // The unheld requests of earlier leaders, as if their clients had just left.
 OpenRequests inherited_requests(const CommittedState& state);
 
-// Tells a leader when a request that has committed has had its effect on the fabric. A request is done when
-// each circuit that it asks for is lit at one moment, and it is replaced if a later one takes any away first.
+// The one place that says how a request ends once it has committed. A request for circuits is done when each
+// of them is lit at one moment, and no stage that was planned before it can still move one. A drain is done
+// when DrainWatch calls its parts clear, as `status` does. Either is replaced if a later request undoes it
+// first.
 class RequestWatch {
  public:
   // The arguments outlive this.
   RequestWatch(const CommittedState& state, const SwitchLinks& switches, const Rollout& rollout,
-               const DrainWatch& drains, Proposer& proposer)
-      : state_(state), switches_(switches), rollout_(rollout), drains_(drains), proposer_(proposer) {}
+               const DrainWatch& drains, const ReservationKeeper& jobs, Proposer& proposer)
+      : state_(state),
+        switches_(switches),
+        rollout_(rollout),
+        drains_(drains),
+        jobs_(jobs),
+        proposer_(proposer) {}
 
   // Call before the request gives up its schedule to the log.
   void note_ports(OpenRequest& open) const;
@@ -32,6 +40,7 @@ class RequestWatch {
   };
 
   [[nodiscard]] std::optional<OperatorReply> await_drain(RequestId id, const SetDrained& change) const;
+  std::optional<OperatorReply> await_job(Time now, OpenRequest& open) const;
   std::optional<OperatorReply> await_wiring(Time now, OpenRequest& open) const;
   [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
   void note_moves(OpenRequest& open) const;
@@ -46,6 +55,7 @@ class RequestWatch {
   const SwitchLinks& switches_;
   const Rollout& rollout_;
   const DrainWatch& drains_;
+  const ReservationKeeper& jobs_;
   Proposer& proposer_;
 };
 

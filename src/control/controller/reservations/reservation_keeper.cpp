@@ -188,26 +188,6 @@ Checked<> ReservationKeeper::make_way_for(Time now, Entry& entry) {
   return {};
 }
 
-std::optional<OperatorReply> ReservationKeeper::outcome(Time now, const OperatorRequest& request,
-                                                        std::size_t& cursor) const {
-  const auto& asked = std::get<Reserve>(request.body);
-  const Reservation* own = all_.find(asked.job);
-  const auto replaced = [](std::string why) {
-    return OperatorReply{.outcome = Outcome::kReplaced, .text = std::move(why)};
-  };
-  if (asked.pairs.empty()) return OperatorReply{.text = own == nullptr ? "the job has no reservation" : ""};
-  if (own == nullptr) return replaced("it has ended");
-  if (!own->ended.empty()) return replaced("it has ended, as " + own->ended);
-  if (own->request != request.id && own->pairs != asked.pairs)
-    return replaced("a later request has reserved other pairs for the job");
-  if (own->lacks > 0) return std::nullopt;
-  for (std::size_t left = own->circuits.size(); left > 0; --left, ++cursor) {
-    cursor %= own->circuits.size();
-    if (!view_.switches.lit(own->circuits[cursor])) return std::nullopt;
-  }
-  return OperatorReply{.reservations = {view_of(now, *own, true)}};
-}
-
 ReservationView ReservationKeeper::view_of(Time now, const Reservation& own, bool whole) const {
   const auto is_dark = [&](const Circuit& circuit) { return !view_.switches.carries(circuit); };
   ReservationView view{own.job,

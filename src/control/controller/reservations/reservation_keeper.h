@@ -50,10 +50,8 @@ class ReservationKeeper {
   }
   void drop_search() { search_.reset(); }
 
-  // Of one that has committed. Empty while some circuit is dark, which `cursor` remembers.
-  [[nodiscard]] std::optional<OperatorReply> outcome(Time now, const OperatorRequest& request,
-                                                     std::size_t& cursor) const;
-  // If `whole`, with their pairs and circuits, and with those that have ended.
+  // If `whole`, with their pairs and circuits. The second then has those that have ended too.
+  [[nodiscard]] ReservationView view_of(Time now, const Reservation& own, bool whole) const;
   [[nodiscard]] std::vector<ReservationView> views(Time now, bool whole) const;
   // Of a change that has not been made: the jobs that it gives circuits, and then those that it ends.
   [[nodiscard]] std::vector<ReservationView> views_of(Time now, const ReservationBook& change) const;
@@ -78,7 +76,6 @@ class ReservationKeeper {
   // Of the request's search, which `start` makes if prepare() has not.
   Checked<ReservationBook> result_for(RequestId request,
                                       const std::function<std::unique_ptr<SpineSearch>()>& start);
-  [[nodiscard]] ReservationView view_of(Time now, const Reservation& own, bool whole) const;
 
   LeaderView view_;
   const Reservations& all_;

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/enum_names.h"
-#include "fabric/wiring.h"
+#include "fabric/displaced.h"
 
 namespace heliostat {
 
@@ -109,21 +109,5 @@ class Intents {
   std::uint32_t last_step_ = 0;
   std::uint32_t first_to_connect_ = kNoStep;
 };
-
-// The circuits of `wiring` that a change would take dark: none, one or two.
-void for_each_displaced(const Wiring& wiring, const Change& change, const auto& take) {
-  const auto& [spine, src, dst] = change;
-  const TorId held = wiring[spine].dst_of(src);
-  if (held == dst) return;
-  if (held != kNoTor) take(Circuit{spine, src, held});
-  if (dst != kNoTor && wiring[spine].src_of(dst) != kNoTor)
-    take(Circuit{spine, wiring[spine].src_of(dst), dst});
-}
-
-inline bool removes_a_circuit(const Wiring& wiring, const Change& change) {
-  bool removes = false;
-  for_each_displaced(wiring, change, [&](const Circuit&) { removes = true; });
-  return removes;
-}
 
 }  // namespace heliostat

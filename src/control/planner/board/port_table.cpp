@@ -1,6 +1,8 @@
 // What duplex links and cablings add to the port table.
 #include "control/planner/board/port_table.h"
 
+#include "fabric/displaced.h"
+
 namespace heliostat::planning {
 
 PortTable::PortTable(const Fabric& fabric)
@@ -32,13 +34,13 @@ HELIO_INNER_LOOP void PortTable::move_fibre(TorId src, Spine spine, TorId dst) {
 
 PortTable::Displaced PortTable::at_ports_of(CrossConnect circuit) const {
   Displaced displaced;
-  const auto add = [&](Side side) {
-    const std::optional<CrossConnect> old = holder(side, circuit.spine);
-    if (!old || *old == circuit) return;
-    for (const CrossConnect half : halves(*old)) displaced.push_back(half);
-  };
-  add(sender(circuit.src));
-  if (circuit.dst != kNoTor) add(receiver(circuit.dst));
+  const Spine spine = circuit.spine;
+  for_each_displaced(
+      circuit.src, circuit.dst, [&](TorId src) { return peer(sender(src), spine); },
+      [&](TorId dst) { return peer(receiver(dst), spine); },
+      [&](TorId src, TorId dst) {
+        for (const CrossConnect half : halves({spine, src, dst})) displaced.push_back(half);
+      });
   return displaced;
 }
 
