@@ -31,7 +31,10 @@ TEST_P(JobOnDrainedPart, IsListedThereOnlyUntilItsNewCircuitIsLit) {
   const OperatorCall& call = start(OperatorCall(replicas_, drain, kPatience));
   bool was_listed_while_draining = false;
   for (bool listed = true; listed;) {
-    const std::vector<DrainView> drains = end(begin(ShowStatus{})).status.value().drains;
+    const ControllerStatus status =
+        ask<OperatorReply>(replica(0), OperatorRequest{.body = ShowStatus{}}).status.value();
+    ASSERT_TRUE(status.leading);
+    const std::vector<DrainView>& drains = status.drains;
     listed = is_listed_there();
     if (!listed || drains.empty()) continue;
     was_listed_while_draining = true;
