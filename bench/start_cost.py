@@ -12,6 +12,7 @@ import argparse
 import contextlib
 import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -28,7 +29,9 @@ def usage_of(pid: int) -> Counter[str]:
     """Nanoseconds on a core and waiting for one, and turns on a core, of all threads."""
     usage: Counter[str] = Counter()
     for thread in Path(f"/proc/{pid}/task").iterdir():
-        usage.update(dict(zip(("ran", "waited", "turns"), map(int, (thread / "schedstat").read_text().split()))))
+        with contextlib.suppress(OSError):  # The thread has ended.
+            counts = map(int, (thread / "schedstat").read_text().split())
+            usage.update(dict(zip(("ran", "waited", "turns"), counts)))
     return usage
 
 
@@ -127,6 +130,7 @@ def main() -> None:
     args, init_options = parser.parse_known_args()
     if not os.environ.get("OWN_NETWORK"):
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "OWN_NETWORK": "1"})
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
     with tempfile.TemporaryDirectory() as name:

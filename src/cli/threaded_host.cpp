@@ -24,6 +24,9 @@ class LookPeriod {
  public:
   static constexpr Duration kBusy = 2ms;
 
+  explicit LookPeriod(Duration doze) : doze_(doze) {}
+
+  [[nodiscard]] Duration doze(Time now) const { return is_busy(now) ? 0s : doze_; }
   [[nodiscard]] bool is_busy(Time now) const { return now < busy_until_.load(std::memory_order_relaxed); }
   [[nodiscard]] Time next_look(Time now) const { return now + (is_busy(now) ? kBusy : kAtRest); }
   void note_traffic(Time now) { busy_until_.store(now + kBusyAfterTraffic, std::memory_order_relaxed); }
@@ -32,6 +35,7 @@ class LookPeriod {
   static constexpr Duration kAtRest = 32ms;
   static constexpr Duration kBusyAfterTraffic = 1s;
 
+  Duration doze_;
   std::atomic<Time> busy_until_ = kLongAgo;
 };
 
@@ -43,29 +47,35 @@ bool is_traffic(const Message& message) {
 class AgentThreadNode final : public Node {
  public:
   AgentThreadNode(const Site& site, HostId host, const Boot& boot, HostChannel& channel,
-                  const LookPeriod& looks)
-      : agent(make_emulated_agent(site, host, boot, channel)), looks_(looks) {}
+                  const LookPeriod& looks, EventLoop& loop)
+      : agent(make_emulated_agent(site, host, boot, channel)), looks_(looks), loop_(loop) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     agent.receive(now, from, std::move(message), out);
   }
   void disconnected(Time now, NodeId peer) override { agent.disconnected(now, peer); }
   void kept(Time now, KeptPart part, std::string_view bytes) override { agent.kept(now, part, bytes); }
-  Time tick(Time now, Outbox& out) override { return std::min(agent.tick(now, out), looks_.next_look(now)); }
+  Time tick(Time now, Outbox& out) override {
+    loop_.doze(looks_.doze(now));
+    return std::min(agent.tick(now, out), looks_.next_look(now));
+  }
 
   TorAgent agent;
 
  private:
   const LookPeriod& looks_;
+  EventLoop& loop_;
 };
 
 class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
  public:
   EmulatorThreadNode(const Cluster& cluster, HostId host, const Boot& boot, Runtime& runtime,
                      std::unique_ptr<Runtime> agent_runtime, CoreChoice agent_cores)
-      : channel_(*cluster.site, host),
+      : loop_(runtime.loop()),
+        channel_(*cluster.site, host),
+        looks_(doze_period(cluster)),
         emulator_(*cluster.site, host, boot, channel_, *this, kEmulatorLag, Timing::kReal),
-        agent_(*cluster.site, host, boot, channel_, looks_),
+        agent_(*cluster.site, host, boot, channel_, looks_, agent_runtime->loop()),
         agent_transport_(agent_runtime->transport()),
         thread_(std::move(agent_runtime)) {
     thread_.start([this, &cluster, id = node_of(host), cores = std::move(agent_cores)](Runtime& own) {
@@ -101,6 +111,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
   Time tick(Time now, Outbox& out) override {
     const Time next = emulator_.tick(now, out);
     if (std::ranges::any_of(out.messages, is_traffic, &Envelope::message)) note_traffic(now);
+    loop_.doze(looks_.doze(now));
     const Time next_look = looks_.next_look(now);
     if (std::exchange(agent_due_, kNever) < next_look) thread_.post([] {});
     return std::min(next, next_look);
@@ -129,6 +140,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
     looks_.note_traffic(now);
   }
 
+  EventLoop& loop_;
   HostChannel channel_;
   LookPeriod looks_;
   Emulator emulator_;

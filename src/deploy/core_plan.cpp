@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kLeastHosts = 8;
 constexpr std::size_t kTorsPerHost = 1024;
 constexpr std::size_t kMostCoresPerHost = 6;
-constexpr std::size_t kMostHostsPerCore = 4;  // More would fill the pool even at rest.
+constexpr std::size_t kCrowdOfHosts = 128;  // More would fill the pool even at rest.
 constexpr std::size_t kLeastSharedCores = 16;
 constexpr Duration kWakeupPeriod = 250us;
 constexpr Duration kBulkWakeupPeriod = 1ms;
@@ -50,7 +50,7 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
   const std::size_t hosts = cluster.site->layout.hosts;
   const std::size_t replicas = fabric.consensus.replicas;
   if (!is_large_and_all_here(cluster) || cores.size() < replicas + 1 + kLeastSharedCores ||
-      cores.size() > kMostCoresPerHost * hosts || hosts > kMostHostsPerCore * cores.size()) {
+      cores.size() > kMostCoresPerHost * hosts || hosts > kCrowdOfHosts) {
     return {};
   }
   const auto range = [&](std::size_t first, std::size_t count = 1) {
@@ -104,6 +104,12 @@ Duration wakeup_period(const Cluster& cluster, NodeId node) {
 
 Duration bulk_wakeup_period(const Cluster& cluster) {
   return is_large_and_all_here(cluster) ? kBulkWakeupPeriod : 0s;
+}
+
+Duration doze_period(const Cluster& cluster) {
+  const ControlSettings& control = cluster.site->fabric.control;
+  if (cluster.site->layout.hosts <= kCrowdOfHosts || !is_large_and_all_here(cluster)) return 0s;
+  return std::min(control.heartbeat(), control.stale_after) / 4;
 }
 
 std::size_t working_bytes(const Site& site, NodeId node) {

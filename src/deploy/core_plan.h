@@ -32,6 +32,9 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
 Duration wakeup_period(const Cluster& cluster, NodeId node);
 // The same for a loop that no retarget waits for.
 Duration bulk_wakeup_period(const Cluster& cluster);
+// For EventLoop::doze(), in a host that has no traffic. Zero unless hundreds share this machine: waking them
+// for each heartbeat would then take half of its cores.
+Duration doze_period(const Cluster& cluster);
 // How far the heap of a node's loop grows in its first bursts. Zero if no retarget waits for the node.
 std::size_t working_bytes(const Site& site, NodeId node);
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "live/live_fixture.h"
+#include "runtime/net/link_rules.h"
 
 namespace heliostat {
 namespace {
@@ -53,6 +54,20 @@ TEST(CorePlan, LeavesHundredsOfHostsToTheScheduler) {
   const CoreShare share = cores_for(cluster, node_of(HostId(0)), cores);
   EXPECT_THAT(share.loop, IsEmpty());
   EXPECT_THAT(share.bulk, IsEmpty());
+  EXPECT_GT(doze_period(cluster), 0s);
+  EXPECT_EQ(doze_period(cluster_with(4096, node_of(HostId(0)), kLoopback)), 0s);
+  cluster.members.front().address.host = "elsewhere";
+  EXPECT_EQ(doze_period(cluster), 0s);
+}
+
+// Bug 4707.
+TEST(Redials, HostsTogetherMakeNoMoreHoweverManyTheyAre) {
+  for (const std::size_t hosts : {4, 100, 865}) {
+    Roster roster;
+    roster.unabridged_hosts = hosts;
+    EXPECT_LE(1s * hosts / pause_between_dials(roster, Role::kTor, 0s), 4000);
+    EXPECT_EQ(pause_between_dials(roster, Role::kController, 0s), 10ms);
+  }
 }
 
 using CorePlanWithDevices = FolderTest;

@@ -51,6 +51,18 @@ TEST_F(EventLoopTest, LooksOnceAPeriodWhileInputIsFrequentAndKeepsItsDeadlines) 
   EXPECT_EQ(calls_, 4);
 }
 
+TEST_F(EventLoopTest, ADozingLoopTakesInputOnlyOnceAPeriodButDoesNotPutOffWorkInHand) {
+  const EventLoop::Watch watch(loop_, readable_socket(), [&] { ++calls_; });
+  loop_.doze(30ms);
+  loop_.start_turn();
+  const Time began = loop_.woke_at();
+  loop_.wait(kNever);
+  EXPECT_GE(loop_.woke_at(), began + 30ms);
+  loop_.doze(1h);
+  loop_.wait(began);
+  EXPECT_EQ(calls_, 2);
+}
+
 TEST_F(EventLoopTest, InAHurryItLooksAgainWithoutBeingWoken) {
   loop_.hurry_until(clock_now() + 1h);
   const Time patience = clock_now() + 60s;

@@ -37,6 +37,8 @@ class GatewayRoute {
   // Call it once a heartbeat, while a gateway is connected that the far end could come by. Doubt is counted
   // in checks, so that a process which stalls blames no other.
   void check();
+  // Whether check() has anything to do.
+  [[nodiscard]] bool wants_checks() const { return checks_in_doubt_.has_value(); }
 
  private:
   enum class Life : std::uint8_t { kUnheard, kAlive, kDead };

@@ -60,12 +60,14 @@ class HostRouting : public Routing {
       for (auto& [spine, route] : routes_) route.use(watch_.choice_for(SpineId(spine.index)));
     }
     if (checks_.due(now)) {
+      wakes_for_checks_ = false;
       for (auto& [spine, route] : routes_) {
         if (route.gateways().first()) route.check();
+        wakes_for_checks_ |= route.wants_checks();
       }
     }
     beats_.send(ports_);
-    return std::min(checks_.next(), watch_.next_tick());
+    return std::min(wakes_for_checks_ ? checks_.next() : kNever, watch_.next_tick());
   }
 
  private:
@@ -79,6 +81,8 @@ class HostRouting : public Routing {
 
   RoutingPorts& ports_;
   Period checks_;
+  // With no doubt, a check waits for a turn that has another cause. The watch has one every few heartbeats.
+  bool wakes_for_checks_ = false;
   GatewayWatch watch_;
   BeatBundles beats_;
   boost::container::flat_map<NodeId, GatewayRoute> routes_;  // By switch.

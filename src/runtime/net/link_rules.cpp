@@ -23,6 +23,13 @@ bool dials(NodeId self, NodeId peer) {
   return dialling_rank(self.role) > dialling_rank(peer.role);
 }
 
+// Short while a peer may be restarting, and longer once it has stayed away. All hosts dial the same few
+// peers, so together they keep to 4,000 dials a second for each that they miss.
+Duration pause_between_dials(const Roster& roster, Role self, Duration down_for) {
+  const auto others = static_cast<std::int64_t>(self == Role::kTor ? roster.count(Role::kTor) : 0);
+  return std::clamp<Duration>(std::max<Duration>(down_for / 100, 250us * others), 10ms, 250ms);
+}
+
 // Few connections carry arrivals, reports, consensus or commands, and a stall on one holds up many ToRs.
 std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other, bool small_packets) {
   constexpr Duration kQuickest = 8ms;  // Two ticks of a 250 Hz kernel, which refuses less.

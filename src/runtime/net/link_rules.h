@@ -16,6 +16,9 @@ namespace heliostat {
 // then.
 bool dials(NodeId self, NodeId peer);
 
+// After a connection has broken or a dial has failed, to a peer that has been out of reach for so long.
+Duration pause_between_dials(const Roster& roster, Role self, Duration down_for);
+
 // The least wait before a lost packet is sent again. Empty for a connection that keeps the usual one.
 std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other, bool small_packets);
 

@@ -20,9 +20,6 @@ Duration connect_patience(Duration down_for, std::int64_t dials, bool is_crowded
   return std::clamp(down_for, kLeast, std::clamp(kLeast * (dials / 4), kLeast, kMost));
 }
 
-// Short while a peer may be restarting, and longer once it has stayed away.
-Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(down_for / 100, 10ms, 250ms); }
-
 // The payload of FrameKind::kStamp.
 struct PaceStamp {
   QueueGauge::Stamp times;
@@ -441,7 +438,7 @@ void Mesh::reset(Peer& peer) {
   peer.restraint_percent = 0;
   peer.version = 0;
   peer.down_since = std::min(peer.down_since, now);
-  peer.deadline = now + pause_between_dials(now - peer.down_since);
+  peer.deadline = now + pause_between_dials(cluster_, self_.role, now - peer.down_since);
   list(peer);
 }
 

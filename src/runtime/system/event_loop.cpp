@@ -100,8 +100,12 @@ void EventLoop::wait(Time until) {
     }
     until = std::min(until, listener.resume_at);
   }
-  if (now < std::max(naps_until_, hurries_until_))
+  if (doze_period_ > 0s && until > now) {
+    nap(doze_period_, kNever, now);
+    until = now;
+  } else if (now < std::max(naps_until_, hurries_until_)) {
     nap(now < hurries_until_ ? kHurriedNap : nap_period_, std::exchange(until, now), now);
+  }
   const int count = look(until, now);
   start_turn();
   bool had_input = false;

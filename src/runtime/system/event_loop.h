@@ -63,6 +63,9 @@ class EventLoop {
   // as a network card moderates its interrupts. Waking a thread costs its sender ten times what the message
   // does. Only from the loop's own thread.
   void moderate(Duration period);
+  // Unless the period is zero, the loop turns only once in each while it has nothing to do at once. Input and
+  // timers wait for that turn. Only from the loop's own thread.
+  void doze(Duration period) { doze_period_ = period; }
   // Until then the loop looks for input every few tens of microseconds, and is not woken by it. It sleeps in
   // between, since a thread that spins or yields loses its core to any busy program for milliseconds.
   void hurry_until(Time end) { hurries_until_ = end; }
@@ -112,6 +115,7 @@ class EventLoop {
   Time rings_at_ = kNever;
   Time woke_at_;
   Duration nap_period_{};
+  Duration doze_period_{};
   Time hurries_until_ = kLongAgo;
   Time input_at_ = kLongAgo;
   Time naps_until_ = kLongAgo;
