@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ids.h"
+#include "base/prefetch.h"
 
 namespace heliostat {
 
@@ -14,6 +15,11 @@ class Matching {
   [[nodiscard]] TorId src_of(TorId dst) const { return src_of_[dst]; }
   [[nodiscard]] auto tors() const { return dst_of_.ids(); }
 
+  // A hint that these are about to be connected.
+  void expect(TorId src, TorId dst) const {
+    prefetch(std::span(&dst_of_[src], 1));
+    if (dst != kNoTor) prefetch(std::span(&src_of_[dst], 1));
+  }
   // Displaces whatever holds either port; a `dst` of kNoTor only disconnects. Returns the other source
   // that lost its circuit, or kNoTor.
   TorId connect(TorId src, TorId dst) {

@@ -10,11 +10,11 @@ namespace heliostat {
 
 void ReportPacker::pack(const Reports& reports, std::string& out, ClusterVersion version) {
   // Naming every field makes a new one fail to compile here.
-  const auto& [stamp, told_others, urgent, copied, twin, rows, progress, dated, overflow] = reports;
+  const auto& [stamp, told_others, urgent, copied, burst, twin, rows, progress, dated, overflow] = reports;
   const std::size_t start = out.size();
   std::uint32_t length = 0;
   out.append(sizeof length, '\0');
-  encode_message(Reports{stamp, told_others, urgent, copied, twin, {}, progress, dated, overflow}, out,
+  encode_message(Reports{stamp, told_others, urgent, copied, burst, twin, {}, progress, dated, overflow}, out,
                  version);
   length = static_cast<std::uint32_t>(out.size() - start - sizeof length);
   std::memcpy(out.data() + start, &length, sizeof length);

@@ -40,6 +40,7 @@ struct Reports {
   std::uint64_t told_others = 0;
   bool urgent = false;  // Sent because a need changed, not because a period passed.
   bool copied = false;  // The leader has been sent it too.
+  bool burst = false;   // It is urgent, and many of the host's ToRs changed at once.
   Twin twin = Twin::kNone;
   DemandRows rows;
   std::optional<OrderProgress> progress;  // Unless it is urgent, or the host has had no orders.

@@ -225,5 +225,75 @@ TEST_F(DemandTableTest, ACollectorWhoseConnectionBrokeIsAskedEveryPeriod) {
   EXPECT_THAT(take_sent<DemandInterest>(out_, {Role::kCollector, 0}), testing::SizeIs(3));
 }
 
+// One host has all the ToRs, and each sends to the next.
+class LargeDemandTableTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kLargeTors = 1024;
+
+  static Site large_site() {
+    Fabric fabric;
+    fabric.tors = kLargeTors;
+    Layout layout = Layout::for_one_machine(kLargeTors);
+    layout.hosts = layout.collectors = 1;
+    return {fabric, layout};
+  }
+  static DemandRow row_of(TorId src, std::int64_t rate_gbps) {
+    return {.src = src, .pairs = {{TorId((src.value + 1) % kLargeTors), gbps(rate_gbps)}}};
+  }
+
+  void SetUp() override { table_.advance(now_, false, out_); }
+
+  [[nodiscard]] DemandUpdate whole_update(std::uint64_t sequence, std::int64_t rate_gbps) const {
+    const ReportStamp stamp{kNewBoot, sequence, now_};
+    DemandUpdate update{.collector = Incarnation(1), .sequence = sequence, .whole = true};
+    for (const TorId tor : id_range<TorId>(0, kLargeTors))
+      put_whole_row(row_of(tor, rate_gbps).view(), sequence, update.changes);
+    update.stamps = {{HostId(0), stamp}};
+    update.ages = {{HostId(0), stamp}};
+    return update;
+  }
+  [[nodiscard]] Rate last_rate() const { return table_.rate(TorId(kLargeTors - 1), TorId(0)); }
+
+  const Site site_ = large_site();
+  DemandTable table_{site_};
+  Time now_ = Time(1s);
+  Outbox out_;
+};
+
+TEST_F(LargeDemandTableTest, AFollowerTakesAnUpdateOverSeveralTurnsAndOnlyThenCountsTheHostFresh) {
+  table_.take_in_slices(now_, 0, whole_update(1, 100));
+  int turns = 1;
+  for (; table_.advance(now_, false, out_) == now_; ++turns) EXPECT_TRUE(table_.stale(HostId(0)));
+  EXPECT_GT(turns, 2);
+  EXPECT_FALSE(table_.stale(HostId(0)));
+  EXPECT_EQ(last_rate(), gbps(100));
+}
+
+TEST_F(LargeDemandTableTest, ANewLeaderHasEveryUpdateThatCameBeforeItLed) {
+  table_.take_in_slices(now_, 0, whole_update(1, 100));
+  table_.take_in_slices(now_, 0, whole_update(2, 200));
+  table_.advance(now_, false, out_);
+  table_.advance(now_, true, out_);
+  EXPECT_EQ(last_rate(), gbps(200));
+}
+
+TEST_F(LargeDemandTableTest, ACollectorsChangeStartsFromARowOfABurstThatIsNotYetFiled) {
+  table_.take(now_, 0, whole_update(1, 100));
+  Reports burst{.stamp = {kNewBoot, 2, now_}, .urgent = true, .burst = true};
+  for (const TorId tor : id_range<TorId>(0, kLargeTors)) burst.rows.add(row_of(tor, 300).view());
+  table_.take(now_, HostId(0), std::move(burst));
+  EXPECT_EQ(last_rate(), gbps(300));
+
+  DemandRow changed = row_of(TorId(5), 300);
+  changed.remainder = gbps(7);
+  DemandUpdate update{.collector = Incarnation(1), .sequence = 2};
+  put_row_change(row_of(TorId(5), 300).view(), 2, changed.view(), 3, update.changes);
+  update.stamps = {{HostId(0), {kNewBoot, 3, now_}}};
+  table_.take(now_, 0, update);
+  EXPECT_TRUE(table_.peaks().has_traffic());
+  EXPECT_EQ(table_.rate(TorId(5), TorId(6)), gbps(300));
+  EXPECT_EQ(table_.row(TorId(5)).remainder, gbps(7));
+}
+
 }  // namespace
 }  // namespace heliostat

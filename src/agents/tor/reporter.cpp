@@ -172,7 +172,9 @@ Time Reporter::advance(Time now, Outbox& out) {
 }
 
 void Reporter::report_changes(Time now, Outbox& out) {
-  Reports reports{.urgent = true, .copied = leader_ && (always_to_leader_ || meter_.in_burst())};
+  Reports reports{.urgent = true,
+                  .copied = leader_ && (always_to_leader_ || meter_.in_burst()),
+                  .burst = meter_.in_burst()};
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
   send(std::move(reports), collector_, out);

@@ -170,6 +170,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leads()) next = std::min(next, succession_.advance(now, raft_, out));
     if (leads()) upkeep_.advance(now, leader_->quorum, state_, *this, raft_);
     take_raft_output(out);
+    prepare_proposed(out);
     return next;
   }
 
@@ -248,9 +249,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    },
                    [&](DemandUpdate& update) {
                      demand_.hear_of(update.resume);
-                     demand_.take(now, from.index, update);
+                     leader_ ? demand_.take(now, from.index, update)
+                             : demand_.take_in_slices(now, from.index, std::move(update));
                    },
-                   [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
+                   [&](Reports& reports) { demand_.take(now, HostId(from.index), std::move(reports)); },
                    [&](SwitchStatus& status) { hear_switch(now, SpineId(from.index), status, out); },
                    [&](Record& answer) {
                      if (from.role == Role::kSwitch) founding_.take(now, SpineId(from.index), answer);
@@ -327,12 +329,20 @@ class Controller final : public Node, private StateMachine, private Proposer {
     out.flush();
   }
 
-  // The slowest moves wait for the commit, so the appends go before the prepares.
+  // The slowest moves wait for the commit, so the appends go before the prepares. All stages of a turn go in
+  // one write: if the first went ahead, the last would wait for two syncs.
   void send_proposals(Outbox& out) {
     take_raft_output(out);
-    std::ranges::move(prepares_.messages, std::back_inserter(out.messages));
-    prepares_.messages.clear();
+    std::size_t changes = 0;
+    for (const Stage& stage : proposed_) changes += stage.changes.size();
+    if (changes >= kChangesOfBurst) out.flush();  // So many prepares take a while to make.
+    prepare_proposed(out);
     out.flush();
+  }
+
+  void prepare_proposed(Outbox& out) {
+    for (const Stage& stage : proposed_) leader_->switches.proposed(turn_.now, stage, out);
+    proposed_.clear();
   }
 
   void account_for_applied() {
@@ -363,6 +373,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     leader_->notices.close(out);
     leader_->core.step_down(out);
     leader_.reset();
+    proposed_.clear();
   }
 
   void propose(const Entry& entry) override {
@@ -375,9 +386,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     append(entry);
     if (staged == nullptr) return;
     turn_.staged = true;
-    // So many prepares take a while to make, and the appends need not wait for that.
-    if (staged->stage.changes.size() >= kChangesOfBurst) publish(*turn_.out);
-    leader_->switches.proposed(turn_.now, staged->stage, prepares_);
+    proposed_.push_back(staged->stage);
   }
 
   void append(const Entry& entry) { raft_.propose(encode_entry(entry, state_.version())); }
@@ -648,7 +657,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   EventLog events_;
   StageTimes times_{site_.layout.hosts};
   Turn turn_;
-  Outbox prepares_;
+  std::vector<Stage> proposed_;        // In this tick, and not yet prepared.
   std::vector<AppliedStage> applied_;  // In this tick.
   Time progress_at_;                   // When the log last said how far a schedule has run.
   LogPosition last_request_;           // Of those that it has applied since the last snapshot came.

@@ -3,25 +3,20 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "protocol/row_changes.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kRowsAhead = 8;
-
-// The old row is read whole for its peaks, so this loads as much as a ToR with all its ports in use sends.
-void expect_row(const StampedRow& known, const DemandPeaks& peaks, TorId src) {
-  prefetch(std::as_bytes(std::span(&known, 1)).first<4 * kCacheLineBytes>());
-  peaks.expect(src);
-}
+// These take about 0.1 ms.
+constexpr std::size_t kChangesASlice = 256;
 
 }  // namespace
 
 DemandTable::DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts)
     : site_(site),
       control_(site.fabric.control),
-      rows_(site.fabric.tors),
+      rows_(site.fabric),
       heard_directly_(site.fabric.tors, kLongAgo),
       hosts_(site.layout.hosts),
       collectors_(site.layout.collectors),
@@ -29,10 +24,33 @@ DemandTable::DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts)
       guesses_(site.fabric) {}
 
 void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& update) {
-  if (collector >= collectors_.size()) return;
+  take_waiting_updates();
+  if (std::optional<Intake> intake = begin_update(now, collector, update))
+    continue_update(now, collectors_[collector], update, *intake, intake->changes.size());
+}
+
+void DemandTable::take_in_slices(Time now, std::uint32_t collector, DemandUpdate update) {
+  waiting_.push_back({now, collector, std::move(update)});
+}
+
+void DemandTable::take_slice() {
+  auto& [at, collector, update, intake] = waiting_.front();
+  if (!intake) intake = begin_update(at, collector, update);
+  if (!intake || continue_update(at, collectors_[collector], update, *intake, kChangesASlice))
+    waiting_.pop_front();
+}
+
+void DemandTable::take_waiting_updates() {
+  while (!waiting_.empty()) take_slice();
+}
+
+// Returns nothing if the update is to be ignored.
+auto DemandTable::begin_update(Time now, std::uint32_t collector, const DemandUpdate& update)
+    -> std::optional<Intake> {
+  if (collector >= collectors_.size()) return std::nullopt;
   Source& source = collectors_[collector];
   const bool same_boot = update.collector == source.boot;
-  if (same_boot && update.sequence <= source.sequence && !update.whole) return;
+  if (same_boot && update.sequence <= source.sequence && !update.whole) return std::nullopt;
   source.has_gap = !update.whole && (source.has_gap || !same_boot || update.sequence != source.sequence + 1);
   source.boot = update.collector;
   source.sequence = update.sequence;
@@ -50,38 +68,56 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
         host.missed = 0;
     }
   }
-  if (!take_changes(update)) source.has_gap = true;
-  changed_.drain([&](TorId tor) { news_.push_back(rows_[tor].row.view()); });
+  auto changes = split_row_changes(update.changes, rows_.size());
+  if (!changes) source.has_gap = true;
+  return Intake{&ages, std::move(changes).value_or(std::vector<RowPatch>())};
+}
+
+// Takes at `most` so many changes, and returns whether the update is done with.
+bool DemandTable::continue_update(Time now, Source& source, const DemandUpdate& update, Intake& intake,
+                                  std::size_t most) {
+  const std::span<const RowPatch> left = std::span(intake.changes).subspan(intake.taken);
+  const std::size_t count = std::min(most, left.size());
+  const bool good = take_changes(now, update, left.first(count));
+  intake.taken += count;
+  changed_.drain([&](TorId tor) { news_.push_back(rows_.row(tor)); });
   tell_planner(now);
-  if (source.has_gap) return;  // The ages speak of rows that we may not have.
-  for (const HostAge& report : ages) take_age(now, source.heard_at, report, source);
+  if (good && count < left.size()) return false;
+  if (!good) source.has_gap = true;
+  if (source.has_gap) return true;  // The ages speak of rows that we may not have.
+  for (const HostAge& report : *intake.ages) take_age(now, source.heard_at, report, source);
   tell_planner(now);
+  return true;
 }
 
 // Returns false if the update is malformed.
-bool DemandTable::take_changes(const DemandUpdate& update) {
-  const auto changes = split_row_changes(update.changes, rows_.size());
-  if (!changes) return false;
+bool DemandTable::take_changes(Time now, const DemandUpdate& update, std::span<const RowPatch> changes) {
+  // The leader has had most of these rows from their hosts, and need not load them.
+  for (const RowPatch& change : changes.first(std::min(changes.size(), 2 * kRowsAhead)))
+    rows_.expect_version(change.src);
+  const auto load = [&](const RowPatch& change) {
+    if (&change + (2 * kRowsAhead) <= &changes.back())
+      rows_.expect_version((&change + (2 * kRowsAhead))->src);
+    if (change.sequence != rows_.version(change.src).sequence) rows_.expect_row(change.src);
+  };
   bool good = true;
   DemandRow row;
-  for_each_ahead<kRowsAhead>(
-      *changes, [&](const RowPatch& change) { expect_row(rows_[change.src], peaks_, change.src); },
-      [&](const RowPatch& change) {
-        const HostId id = site_.layout.host_of(change.src);
-        const auto newest = std::ranges::lower_bound(update.stamps, id, {}, &HostStamp::host);
-        good = good && newest != update.stamps.end() && newest->host == id;
-        if (!good) return;
-        const ReportStamp stamp{newest->stamp.incarnation, change.sequence};
-        if (!is_newest(stamp, change.src)) return;
-        const StampedRow& known = rows_[change.src];
-        if (!change.whole() && (known.stamp.incarnation != stamp.incarnation ||
-                                known.stamp.sequence != change.sequence - change.since)) {
-          hosts_[id].missed = std::max(hosts_[id].missed, change.sequence);
-          return;
-        }
-        good = apply_row_change(change, known.row.view(), rows_.size(), row);
-        if (good && keep_row(stamp, row.view())) changed_.add(change.src);
-      });
+  for_each_ahead<kRowsAhead>(changes, load, [&](const RowPatch& change) {
+    const HostId id = site_.layout.host_of(change.src);
+    const auto newest = std::ranges::lower_bound(update.stamps, id, {}, &HostStamp::host);
+    good = good && newest != update.stamps.end() && newest->host == id;
+    if (!good) return;
+    const ReportStamp stamp{newest->stamp.incarnation, change.sequence};
+    if (!is_newest(stamp, change.src)) return;
+    const RowStore::Version known = rows_.version(change.src);
+    if (!change.whole() &&
+        (known.boot != stamp.incarnation || known.sequence != change.sequence - change.since)) {
+      hosts_[id].missed = std::max(hosts_[id].missed, change.sequence);
+      return;
+    }
+    good = apply_row_change(change, rows_.row(change.src), rows_.size(), row);
+    if (good && keep_row(now, stamp, row.view())) changed_.add(change.src);
+  });
   return good;
 }
 
@@ -92,7 +128,7 @@ void DemandTable::choose_boot(Time now, const HostAge& report) {
   host.vouched_for = kNever;
   host.missed = 0;
   for (const TorId tor : site_.layout.tors_of(report.host)) {
-    rows_[tor].stamp = {};
+    rows_.forget_version(tor);
     heard_directly_[tor] = kLongAgo;
   }
   set_stale(now, report.host, true);
@@ -102,7 +138,7 @@ void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source
   Host& host = hosts_[report.host];
   const Incarnation boot = host.vouched.incarnation;
   if (report.stamp.incarnation != boot || report.stamp.sequence < host.vouched.sequence) return;
-  const auto of_this_boot = [&](TorId tor) { return rows_[tor].stamp.incarnation == boot; };
+  const auto of_this_boot = [&](TorId tor) { return rows_.version(tor).boot == boot; };
   if (host.missed != 0 ||
       (host.stale && !std::ranges::all_of(site_.layout.tors_of(report.host), of_this_boot))) {
     source.owes_rows = true;
@@ -129,12 +165,29 @@ void DemandTable::take_progress(HostId id, ReportStamp stamp, const std::optiona
   if (!host.progress.unmetered) host.counted_at = counted_at;
 }
 
-void DemandTable::take(Time now, HostId host, const Reports& reports) {
+void DemandTable::take(Time now, HostId host, Reports&& reports) {
+  // Steady traffic leaves no calm in which to file its rows, so holding them would only add work.
+  if (!reports.urgent || !reports.burst) return take(now, host, reports);
+  take_waiting_updates();
   for_each_ahead<kRowsAhead>(
-      reports.rows, [&](const RowView& row) { expect_row(rows_[row.src], peaks_, row.src); },
+      reports.rows, [&](const RowView& row) { rows_.expect_version(row.src); },
+      [&](const RowView& row) {
+        if (site_.layout.host_of(row.src) != host || !is_newest(reports.stamp, row.src)) return;
+        news_.push_back(row);
+        forecasts_->heard(row.src);
+      });
+  rows_.hold(now, {reports.stamp.incarnation, reports.stamp.sequence}, std::move(reports.rows), news_);
+  if (!news_.empty() && !is_planned_for(host)) news_.clear();
+  tell_planner(now);
+}
+
+void DemandTable::take(Time now, HostId host, const Reports& reports) {
+  take_waiting_updates();
+  for_each_ahead<kRowsAhead>(
+      reports.rows, [&](const RowView& row) { expect(row.src); },
       [&](const RowView& row) {
         if (site_.layout.host_of(row.src) == host && is_newest(reports.stamp, row.src) &&
-            keep_row(reports.stamp, row))
+            keep_row(now, reports.stamp, row))
           news_.push_back(row);
       });
   tell_planner(now);
@@ -181,7 +234,7 @@ void DemandTable::note_overflow(HostId host, ReportStamp stamp, Overflow overflo
     if (stamp.sequence <= known.overflow_from.sequence) return;
     dropped_ += std::clamp(overflow.dropped - known.overflow.dropped, Bytes(), Overflow::kMostQueued);
   }
-  if (overflow.has_sent) peaks_.note_traffic();
+  if (overflow.has_sent) rows_.filed_peaks().note_traffic();
   known.overflow = overflow;
   known.overflow_from = stamp;
 }
@@ -201,27 +254,15 @@ Overflow DemandTable::overflow() const {
 bool DemandTable::is_newest(ReportStamp stamp, TorId tor) {
   Incarnation& followed = hosts_[site_.layout.host_of(tor)].vouched.incarnation;
   if (followed == Incarnation()) followed = stamp.incarnation;
-  const ReportStamp& known = rows_[tor].stamp;
-  return stamp.incarnation == followed && (known.incarnation != followed || stamp.sequence > known.sequence);
+  const RowStore::Version known = rows_.version(tor);
+  return stamp.incarnation == followed && (known.boot != followed || stamp.sequence > known.sequence);
 }
 
 // Returns whether the planner is to get it.
-bool DemandTable::keep_row(ReportStamp stamp, const RowView& row) {
-  note_peaks(row);
-  rows_[row.src].stamp = stamp;
-  rows_[row.src].row.assign(row);
+bool DemandTable::keep_row(Time now, ReportStamp stamp, const RowView& row) {
+  rows_.keep(now, {stamp.incarnation, stamp.sequence}, row);
   forecasts_->heard(row.src);
-  return planner_ != nullptr && !hosts_[site_.layout.host_of(row.src)].gone;
-}
-
-// The table knows no circuits, so it takes none of the traffic to have had one.
-void DemandTable::note_peaks(const RowView& row) {
-  const DemandRow& before = rows_[row.src].row;
-  peaks_.note(row.src, before, row, [&] {
-    Rate sum;
-    for (const PairDemand& pair : before.pairs) sum += pair.rate;
-    return sum;
-  });
+  return is_planned_for(site_.layout.host_of(row.src));
 }
 
 void DemandTable::tell_planner(Time now) {
@@ -230,18 +271,20 @@ void DemandTable::tell_planner(Time now) {
 }
 
 void DemandTable::disconnected(std::uint32_t collector) {
+  take_waiting_updates();
   if (collector < collectors_.size()) collectors_[collector].heard_at = kLongAgo;
 }
 
 Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn& switches) {
   const bool role_changed = std::exchange(leading_, leading) != leading;
   if (now < next_sweep_ && !role_changed) {
-    peaks_.file_some();
-    return next_sweep_;
+    if (!waiting_.empty()) take_slice();
+    return waiting_.empty() ? next_sweep_ : now;
   }
+  take_waiting_updates();  // Or their hosts might pass for stale.
   next_sweep_ = next_multiple(now, control_.report_period);
   find_stale(now, switches);
-  peaks_.advance(now, [&](TorId tor) { return stale(site_.layout.host_of(tor)); });
+  rows_.filed_peaks().advance(now, [&](TorId tor) { return stale(site_.layout.host_of(tor)); });
   find_dead_spines(now);
   set_faults(list_faults());
   const std::optional<Ration> told = std::exchange(ration_, ration());
@@ -271,7 +314,8 @@ void DemandTable::note_silent_hosts(Time now, bool has_leader, const std::functi
   // A replica that has only just found its leader may have yet to hear of a change.
   if (in_touch_since_ > now - control_.lease || std::ranges::none_of(hosts_, &Host::stale) || changes_wait())
     return;
-  for (const TorId tor : rows_.ids()) peaks_.set_silent_before_waits(tor, stale(site_.layout.host_of(tor)));
+  for (const TorId tor : rows_.tors())
+    rows_.filed_peaks().set_silent_before_waits(tor, stale(site_.layout.host_of(tor)));
 }
 
 void DemandTable::set_orders(HostOrders orders) {
@@ -296,7 +340,8 @@ Time DemandTable::look_ahead(Time now, Policy policy) {
   }
   const Forecaster::Slice slice = forecasts_->advance(now, reader());
   guesses_.take(slice.news);
-  if (planner_ == nullptr || slice.news.empty()) return slice.next;
+  const Time files_at = rows_.file_some(now);
+  if (planner_ == nullptr || slice.news.empty()) return std::min(slice.next, files_at);
   planner_->observe(seen::Expected{slice.news});
   return now;
 }
@@ -380,7 +425,7 @@ void DemandTable::set_stale(Time now, HostId host, bool stale) {
   if (hosts_[host].stale) hosts_[host].stale_at = now;
   if (!stale) hosts_[host].gone = false;
   if (std::exchange(hosts_[host].stale, stale) == stale) return;
-  for (const TorId tor : site_.layout.tors_of(host)) peaks_.set_silent_before_waits(tor, false);
+  for (const TorId tor : site_.layout.tors_of(host)) rows_.filed_peaks().set_silent_before_waits(tor, false);
   tell_freshness(host);
 }
 
@@ -390,11 +435,11 @@ void DemandTable::set_gone(Time now, HostId host, bool gone) {
   // A host that loses its counters repeats their last rates for seconds, but its outage began with that.
   known.gone_at =
       known.progress.unmetered ? std::min(known.counted_at, now - control_.lease) + control_.lease : now;
-  for (const TorId tor : site_.layout.tors_of(host)) note_peaks({tor});
+  for (const TorId tor : site_.layout.tors_of(host)) rows_.note_end(tor);
   tell_freshness(host);
   if (gone || planner_ == nullptr) return;
   for (const TorId tor : site_.layout.tors_of(host)) {
-    if (has_row(tor)) news_.push_back(rows_[tor].row.view());
+    if (has_row(tor)) news_.push_back(rows_.row(tor));
   }
   tell_planner(now);
 }
@@ -406,20 +451,21 @@ void DemandTable::tell_freshness(HostId id) {
   for (const TorId tor : site_.layout.tors_of(id)) {
     host.gone ? planner_->observe(seen::Gone{host.gone_at, tor})
               : planner_->observe(seen::Stale{tor, host.stale});
-    if (!host.stale) news_.push_back(rows_[tor].row.view());
+    if (!host.stale) news_.push_back(rows_.row(tor));
   }
 }
 
 void DemandTable::feed(Time now, Planner* planner) {
+  take_waiting_updates();
   planner_ = planner;
   if (planner == nullptr) return;
   planner->observe(seen::Faults{faults_});
-  planner->observe(seen::Peaks{peaks_});
-  for (const TorId tor : rows_.ids()) {
+  planner->observe(seen::Peaks{rows_.peaks()});
+  for (const TorId tor : rows_.tors()) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
     if (host.stale) planner->observe(seen::Stale{tor, true});
     if (host.gone) planner->observe(seen::Gone{host.gone_at, tor});
-    if (!host.gone && has_row(tor)) news_.push_back(rows_[tor].row.view());
+    if (!host.gone && has_row(tor)) news_.push_back(rows_.row(tor));
   }
   tell_planner(now);
   planner->observe(seen::Expected{guesses_.all()});
@@ -427,9 +473,9 @@ void DemandTable::feed(Time now, Planner* planner) {
 
 IdVector<TorId, DemandTable::TorTraffic> DemandTable::traffic() const {
   IdVector<TorId, TorTraffic> all(rows_.size());
-  for (const TorId src : rows_.ids()) {
+  for (const TorId src : rows_.tors()) {
     if (gone(site_.layout.host_of(src))) continue;
-    const DemandRow& row = rows_[src].row;
+    const RowView row = rows_.row(src);
     all[src].sent = row.remainder;
     for (const PairDemand& pair : row.pairs) {
       all[src].sent += pair.rate;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "base/work_list.h"
+#include "control/controller/live/row_store.h"
 #include "control/forecast/forecasts.h"
 #include "control/forecast/standing_guesses.h"
 #include "control/planner/planner.h"
 #include "protocol/host_ages.h"
 #include "protocol/node.h"
+#include "protocol/row_changes.h"
 #include "protocol/row_life.h"
 
 namespace heliostat {
@@ -27,14 +29,18 @@ class DemandTable {
   explicit DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts = nullptr);
 
   void take(Time now, std::uint32_t collector, const DemandUpdate& update);
+  // The same, but spread over the next calls of advance(), so that a follower answers its leader meanwhile.
+  void take_in_slices(Time now, std::uint32_t collector, DemandUpdate update);
   // Rows straight from their host. They keep the boot that is followed fresh, but choose no other. Whatever
   // keeps a host fresh also renews its progress.
   void take(Time now, HostId host, const Reports& reports);
+  // The same, but the rows of a burst go to the planner before they are filed.
+  void take(Time now, HostId host, Reports&& reports);
   void disconnected(std::uint32_t collector);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
   Time advance(Time now, bool leading, Outbox& out, const SwitchesOn& switches = {});
 
-  // Gives the planner the forecaster's news. Call it after the planner has had its turn.
+  // Gives the planner the forecaster's news, and files rows. Call it after the planner has had its turn.
   Time look_ahead(Time now, Policy policy);
   std::vector<std::uint32_t> count_lit(const Stage& stage) { return guesses_.count_lit(stage, reader()); }
   [[nodiscard]] Forecasts& forecasts() const { return *forecasts_; }
@@ -42,11 +48,11 @@ class DemandTable {
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
-  [[nodiscard]] DemandPeaks& peaks() { return peaks_; }
-  [[nodiscard]] const DemandPeaks& peaks() const { return peaks_; }
+  [[nodiscard]] DemandPeaks& peaks() { return rows_.peaks(); }
+  [[nodiscard]] const DemandPeaks& peaks() const { return rows_.peaks(); }
 
   // The log has stages from before this process began, so traffic may have run that it has not seen.
-  void set_begun_late() { peaks_.set_begun_late(); }
+  void set_begun_late() { rows_.filed_peaks().set_begun_late(); }
   // A new leader does not know when the changes that it inherits were asked for. So each replica notes the
   // hosts that it finds silent while none waits. `has_leader` says whether its log is being kept up to date.
   void note_silent_hosts(Time now, bool has_leader, const std::function<bool()>& changes_wait);
@@ -81,10 +87,13 @@ class DemandTable {
   };
   [[nodiscard]] IdVector<TorId, TorTraffic> traffic() const;
   // A hint that a row of the ToR is about to come.
-  void expect(TorId tor) const { rows_[tor].prefetch(); }
-  [[nodiscard]] bool has_row(TorId tor) const { return rows_[tor].stamp.incarnation != Incarnation(); }
+  void expect(TorId tor) const {
+    rows_.expect_version(tor);
+    rows_.expect_row(tor);
+  }
+  [[nodiscard]] bool has_row(TorId tor) const { return rows_.version(tor).boot != Incarnation(); }
   // Its `src` is the ToR only if that has ever reported.
-  [[nodiscard]] RowView row(TorId tor) const { return rows_[tor].row.view(); }
+  [[nodiscard]] RowView row(TorId tor) const { return rows_.row(tor); }
   [[nodiscard]] Rate rate(TorId src, TorId dst) const {
     const std::span<const PairDemand> pairs = row(src).pairs;
     const auto found = std::ranges::lower_bound(pairs, dst, {}, &PairDemand::dst);
@@ -144,8 +153,21 @@ class DemandTable {
     AgeReader ages;
   };
 
+  // An update whose changes are being taken.
+  struct Intake {
+    const std::vector<HostAge>* ages = nullptr;
+    std::vector<RowPatch> changes;
+    std::size_t taken = 0;
+  };
+  struct WaitingUpdate {
+    Time at;
+    std::uint32_t collector = 0;
+    DemandUpdate update;
+    std::optional<Intake> intake;
+  };
+
   [[nodiscard]] Forecaster::RowReader reader() const {
-    return [this](TorId tor) { return rows_[tor].row.view(); };
+    return [this](TorId tor) { return rows_.row(tor); };
   }
   // Where every collector is far away, rows that are no later than that are as fresh as any can be.
   [[nodiscard]] Duration stale_after() const { return row_life_ + distance_.get(); }
@@ -153,10 +175,15 @@ class DemandTable {
   [[nodiscard]] Duration late_after() const {
     return control_.idle_report_period() + 2 * control_.report_period;
   }
-  bool take_changes(const DemandUpdate& update);
+  std::optional<Intake> begin_update(Time now, std::uint32_t collector, const DemandUpdate& update);
+  bool continue_update(Time now, Source& source, const DemandUpdate& update, Intake& intake,
+                       std::size_t most);
+  void take_slice();
+  void take_waiting_updates();
+  bool take_changes(Time now, const DemandUpdate& update, std::span<const RowPatch> changes);
   bool is_newest(ReportStamp stamp, TorId tor);
-  bool keep_row(ReportStamp stamp, const RowView& row);
-  void note_peaks(const RowView& row);
+  bool keep_row(Time now, ReportStamp stamp, const RowView& row);
+  [[nodiscard]] bool is_planned_for(HostId host) const { return planner_ != nullptr && !hosts_[host].gone; }
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
   void take_progress(HostId id, ReportStamp stamp, const std::optional<OrderProgress>& progress,
@@ -172,8 +199,8 @@ class DemandTable {
 
   const Site& site_;
   const ControlSettings& control_;
-  IdVector<TorId, StampedRow> rows_;
-  DemandPeaks peaks_{site_.fabric};       // For the next planner. One that runs keeps its own.
+  RowStore rows_;  // Its peaks are for the next planner. One that runs keeps its own.
+  std::deque<WaitingUpdate> waiting_;
   IdVector<TorId, Time> heard_directly_;  // Of the boot that is followed.
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;

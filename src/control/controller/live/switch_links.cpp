@@ -301,7 +301,7 @@ void SwitchLinks::committed(const Stage& stage, Outbox& out) {
   if (!uncommitted_.empty()) uncommitted_.pop_front();
   for_each_spine(stage, [&](SpineId spine, std::span<const Change> changes) {
     links_[spine].changed.committed(state_.wiring()[spine].tors().size(), state_.spine(spine), changes,
-                                    stage.blackout);
+                                    stage.blackout, links_[spine].status.applied.epoch);
     SwitchCommand command = command_for(spine);
     command.previous = state_.spine(spine).previous;
     // If not, advance() sends the whole matching.

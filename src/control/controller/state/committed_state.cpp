@@ -6,11 +6,13 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kTermsKept = 1024;
+constexpr std::size_t kChangesAppliedAhead = 16;
 constexpr std::size_t kMemberChangesKept = 4096;
 
 template <class T>
@@ -62,12 +64,14 @@ Result<> CommittedState::take(Token term, const StageEntry& entry) {
   next_epoch(term);
   std::optional<SpineId> last;
   for (const Change& change : entry.stage.changes) {
-    if (std::exchange(last, change.spine) != change.spine) {
-      HELIO_TRY(check_spine(change.spine));
-      stamp(change.spine, term);
-    }
-    wiring_.apply(change);
+    if (std::exchange(last, change.spine) == change.spine) continue;
+    HELIO_TRY(check_spine(change.spine));
+    stamp(change.spine, term);
   }
+  for_each_ahead<kChangesAppliedAhead>(
+      entry.stage.changes,
+      [&](const Change& change) { wiring_[change.spine].expect(change.src, change.dst); },
+      [&](const Change& change) { wiring_.apply(change); });
   intents_.staged(entry.stage.changes);
   if (entry.step) note_staged_step(*entry.step);
   return {};
