@@ -66,9 +66,18 @@ The first leader after a growth now gives circuits as long as a switch's restart
 No process moves. The first version moved the two that carry an emulated packet network, whose numbers pass to new spines, so that spines would go to the new machines.
 Copying a share deletes nothing, so their old machines kept keys of another machine's processes, could no longer tell which machine they were, and did not start.
 
+## What a model that followed the manual found
+
+| What it did | What happened | Now |
+|---|---|---|
+| Gave `--devices-file` only the new device | The old ones became emulated, and `status` was healthy | Old devices must keep their addresses and port names, and old ToRs their networks, sockets and interfaces |
+| Named the larger file with `--cancel-growth` | The cluster grew | Invalid |
+| Used a folder of the other size | "No controller replica answers" | Every command names the size as a cause |
+| Read `history` | It did not show the size | It does |
+
 ## What remains
 
 - A growth stops all circuits for the restart, as the sizes are part of the handshake.
 - It adds no collectors or gateways. It is refused if the packet budget then no longer fits.
-- Nothing checks that a new `devices.toml` gives the old ports their old names.
+- A file of equipment that is edited in place leaves nothing to compare it with.
 - An emulated packet switch's number passes to a new spine, with its key. If that key was revoked, the spine cannot serve.

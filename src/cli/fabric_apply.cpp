@@ -1,4 +1,5 @@
 #include "cli/fabric_change.h"
+#include "deploy/machine_loss.h"
 #include "fabric/growth.h"
 #include "runtime/clients/fabric_request.h"
 #include "runtime/system/files.h"
@@ -24,7 +25,18 @@ class FabricApply final : public FabricChange {
   Result<> change_to(const Cluster& cluster, const NextFabric& file) override {
     const Fabric& next = file.fabric;
     const bool grows = HELIO_TRY(check_growth(cluster.site->fabric, next));
+    if (grows && cancel_growth_) {
+      return bad_input(
+          "nothing was applied, as the file is a growth. To withdraw one, give --cancel-growth the present "
+          "fabric.toml");
+    }
     if (grows && is_supervised_here(cluster)) return grow(cluster, file);
+    if (grows && on_one_machine(cluster)) {
+      // It may have no supervisor because it is not running, which is then the thing to say.
+      const OperatorReply running =
+          HELIO_TRY(call_controller(cluster, ShowWiring{}, {.timeout_s = call_.timeout_s}));
+      if (running.outcome != Outcome::kDone) return present(running, "");
+    }
     ApplyFabric request = HELIO_TRY(request_for_log_alone(cluster, file));
     HELIO_TRY(refuse_new_equipment(cluster));
     request.cancels_growths = cancel_growth_;

@@ -143,7 +143,7 @@ Result<bool> FabricChange::resume_growth(const Cluster& before, const Cluster& c
   const bool here = is_supervised_here(cluster);
   const bool is_repeat = to_toml(file.fabric) == to_toml(cluster.site->fabric);
   if (!(here && is_repeat) && runs_with_its_files(cluster)) return false;
-  if (!is_repeat) {
+  if (!is_repeat || cancel_growth_) {
     return bad_input(
         "nothing was applied: {0} has grown, but the cluster has not been seen to run with its files. {1}. "
         "To "
@@ -161,7 +161,7 @@ Result<bool> FabricChange::resume_growth(const Cluster& before, const Cluster& c
         machine);
   }
   // A mistake in these may be why the last try failed.
-  const FileTexts equipment = HELIO_TRY(with_nothing_applied(checked_equipment(cluster)));
+  const FileTexts equipment = HELIO_TRY(with_nothing_applied(checked_equipment(before, cluster, cluster)));
   for (const auto& [name, text] : equipment)
     HELIO_TRY(with_how_to_go_on(save_whole_file(cluster.folder / name, text, kPublicFile)));
   HELIO_TRY(with_how_to_go_on(update_shares(cluster)));
@@ -173,7 +173,8 @@ Result<bool> FabricChange::resume_growth(const Cluster& before, const Cluster& c
   return true;
 }
 
-Result<FileTexts> FabricChange::checked_equipment(const Cluster& grown) const {
+Result<FileTexts> FabricChange::checked_equipment(const Cluster& before, const Cluster& in_folder,
+                                                  const Cluster& grown) const {
   if (std::error_code ignored; !tors_path_.empty() && !exists(grown.folder / kTorsFileName, ignored))
     return bad_input("--tors-file: the cluster has no tors.toml, and a growth cannot make its ToRs real");
   FileTexts texts;
@@ -186,14 +187,17 @@ Result<FileTexts> FabricChange::checked_equipment(const Cluster& grown) const {
     texts[name] = HELIO_TRY(read_whole_file(given));
   }
   const Result<> fit = check_equipment_files(grown, paths[kDevicesFileName], paths[kTorsFileName]);
-  if (fit) return texts;
-  return bad_input("{}. --devices-file and --tors-file name those files for the larger fabric",
-                   fit.error().message);
+  if (!fit) {
+    return bad_input("{}. --devices-file and --tors-file name those files for the larger fabric",
+                     fit.error().message);
+  }
+  HELIO_TRY(check_devices_kept(before.site->fabric, in_folder, grown, paths[kDevicesFileName]));
+  HELIO_TRY(check_tors_kept(before.site->fabric, in_folder, grown, paths[kTorsFileName]));
+  return texts;
 }
 
 Result<OperatorReply> FabricChange::make_log_ready(const Cluster& cluster, const NextFabric& file) const {
-  ApplyFabric request = HELIO_TRY(fabric_request(cluster, file, /*grows=*/true));
-  request.cancels_growths = cancel_growth_;
+  const ApplyFabric request = HELIO_TRY(fabric_request(cluster, file, /*grows=*/true));
   return call_controller(cluster, request, call_);
 }
 
@@ -202,8 +206,9 @@ Result<> FabricChange::grow(const Cluster& cluster, const NextFabric& file) {
   HELIO_TRY(with_nothing_applied(check_upgrade_is_over(cluster)));
   const LocalPlacement placed = HELIO_TRY(with_nothing_applied(place_growth(cluster, file.fabric, machines)));
   const Cluster grown = with_files(cluster, file.fabric, placed.roster);
-  const FileTexts equipment = HELIO_TRY(with_nothing_applied(checked_equipment(grown)));
-  if (has_shares(grown)) HELIO_TRY(with_nothing_applied(require_keys(cluster, all_nodes_of(cluster))));
+  const FileTexts equipment = HELIO_TRY(with_nothing_applied(checked_equipment(cluster, cluster, grown)));
+  if (has_shares(grown) || !is_supervised_here(grown))
+    HELIO_TRY(with_nothing_applied(require_keys(cluster, all_nodes_of(cluster))));
 
   const OperatorReply reply = HELIO_TRY(make_log_ready(cluster, file));
   if (reply.outcome != Outcome::kDone) return present(reply, "");

@@ -35,7 +35,9 @@ class FabricChange : public OperatorCommand {
   // Returns whether the command has nothing more to do.
   Result<bool> resume_growth(const Cluster& before, const Cluster& cluster, const NextFabric& file);
   [[nodiscard]] Result<std::vector<std::string>> listed_machines() const;
-  [[nodiscard]] Result<FileTexts> checked_equipment(const Cluster& grown) const;
+  // The folder has the files of `in_folder`, which is one of the other two.
+  [[nodiscard]] Result<FileTexts> checked_equipment(const Cluster& before, const Cluster& in_folder,
+                                                    const Cluster& grown) const;
   [[nodiscard]] Result<OperatorReply> make_log_ready(const Cluster& cluster, const NextFabric& file) const;
   [[nodiscard]] Result<> present_growth(OperatorReply reply, const Cluster& grown) const;
 

@@ -63,6 +63,8 @@ def test_spines_go_to_new_machines_and_all_that_was_asked_for_stays(heliostat, m
     written = files_in(machines.folder)
     assert "stop the whole cluster" in heliostat(*grow).stdout and files_in(machines.folder) == written
     assert "has grown" in heliostat("fabric", "apply", "f.toml", status=2).stderr
+    assert "has grown" in heliostat("fabric", "apply", file, "--cancel-growth", status=2).stderr
+    assert "another number of ToRs" in heliostat("schedule", "resume", status=1).stderr
     after = places(machines)
     assert {after[name]["host"] for name in set(after) - set(before)} == set(more) and after | before == after
     assert not (machines.folder / "machines" / more[0] / "credentials" / "operator.pem").exists()

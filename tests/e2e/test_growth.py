@@ -29,6 +29,7 @@ def test_spines_are_added_and_all_that_was_asked_for_stays(heliostat, start, tmp
     assert "5 demand-aware spines" in heliostat("fabric", "apply", larger(tmp_path, fabric, spines=5)).stdout
     rig.healthy()
     now = what_was_asked(heliostat)
+    assert "demand-aware spines: 5" in heliostat("history").stdout
     assert now.pop("history")[:-1] == asked.pop("history") and now == asked
     wait_until(lambda: rig.circuits("lit") >= lit)
     heliostat("schedule", "pin", 10, 4, 5, "--token-file", "ana.token")
@@ -55,6 +56,16 @@ def test_a_grown_cluster_grows_again_and_can_be_cloned(heliostat, rig, tmp_path)
         assert what_was_asked(heliostat, "--cluster", "clone")["pins"] == {(8, 0, 1), (9, 0, 19)}
     finally:
         heliostat("down", "--cluster", "clone")
+
+
+def test_neither_a_cancel_nor_a_stopped_cluster_grows(heliostat, rig, tmp_path):
+    before = files_in(rig.folder)
+    file = larger(tmp_path, tors=20)
+    assert "is a growth" in heliostat("fabric", "apply", file, "--cancel-growth", status=2).stderr
+    assert rig.post("/v1/fabric?cancel_growth=true", file.read_text()).code == 400
+    heliostat("down")
+    assert "no controller replica" in heliostat("fabric", "apply", larger(tmp_path, spines=3), status=1).stderr
+    assert files_in(rig.folder) == before
 
 
 def test_a_fabric_with_no_demand_aware_spine_gains_its_first(heliostat, start, tmp_path):
@@ -96,7 +107,15 @@ def test_a_device_keeps_its_circuits(heliostat, binary, start, tmp_path):
             f'version = 1\n[[device]]\nspine = 6\naddress = "{device.address}"\ntimeout_ms = 2000\n')
         heliostat("cluster", "restart", "switch:6")
         light(rig)
-        heliostat("fabric", "apply", "larger.toml")
+        listed = (rig.folder / "devices.toml").read_text()
+        swapped = "".join(f'[[cabling]]\ntor = {tor}\na = "{20 - tor}A"\nb = "{20 - tor}B"\n' for tor in range(20))
+        for text, cause in [(listed.replace("spine = 6", "spine = 8"), "is missing"),
+                            (listed.replace("127.0.0.1", "localhost"), "has another address"),
+                            (listed + swapped, "another name for its port 1A")]:
+            (tmp_path / "devices").write_text(text)
+            assert cause in heliostat("fabric", "apply", "larger.toml", "--devices-file", "devices", status=2).stderr
+        (tmp_path / "devices").write_text(listed)
+        heliostat("fabric", "apply", "larger.toml", "--devices-file", "devices")
         wait_until(lambda: rig.circuits("lit") == CIRCUITS)
         heliostat("schedule", "pin", 6, 19, 18)
     finally:
@@ -115,6 +134,8 @@ def test_a_real_rack_comes_with_its_own_agent(heliostat, start, tmp_path):
     assert "ToR 4 is not listed" in heliostat("fabric", "apply", larger(tmp_path, tors=6), status=2).stderr
     assert files_in(rig.folder) == before
 
+    (tmp_path / "more.toml").write_text(tors(6).replace("2.sock", "two.sock"))
+    assert "ToR 2 has other" in heliostat("fabric", "apply", "larger.toml", "--tors-file", "more.toml", status=2).stderr
     (tmp_path / "more.toml").write_text(tors(6))
     heliostat("fabric", "apply", "larger.toml", "--tors-file", "more.toml")
     assert {"tor:4", "tor:5"} <= set(pids(rig.folder))

@@ -36,6 +36,14 @@ void blame_credential(const Cluster& cluster, const Transport& transport, Operat
   }
 }
 
+// As around a growth, when the folder is ahead of the processes, or behind them.
+void blame_size(const Cluster& cluster, const Transport& transport, OperatorReply& reply) {
+  const std::vector<NodeId> replicas = replicas_of(cluster);
+  const auto other = std::ranges::find_if(
+      replicas, [&](NodeId replica) { return transport.trouble(replica) == kOtherProtocol; });
+  if (other != replicas.end()) reply.text += fmt::format(" ({}: {})", other->name(), kOtherProtocol);
+}
+
 }  // namespace
 
 std::vector<NodeId> replicas_of(const Cluster& cluster) {
@@ -101,6 +109,8 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
     if (const OtherVersion other = find_other_version(cluster, runtime->transport(), replicas_of(cluster));
         !other.nodes.empty())
       reply.text += ". Of the replicas, " + other_version_advice(other.nodes.size(), other.release);
+    else if (call.found_no_leader())
+      blame_size(cluster, runtime->transport(), reply);
   }
   // Only a leader is sent the request, so without one nobody has said that it would never be taken.
   if (const Result<> allowed = check_token_allows(cluster, runtime->transport(), needed); !allowed)

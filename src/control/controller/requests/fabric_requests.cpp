@@ -210,6 +210,8 @@ Result<FabricEntry> fabric_entry(const Site& site, PathCounts& counts, const Com
   std::ranges::copy_if(request.settings, std::back_inserter(entry.settings), changes_live, &Setting::name);
   HELIO_TRY(with_settings(state.fabric(), entry.settings));
   if (!is_beyond(growth, state.fabric())) return entry;
+  if (request.cancels_growths)
+    return bad_input("nothing was applied, as the file is a growth. {}", kHowToCancel);
   if (state.version() < newest_version())
     return bad_input(
         "nothing was applied: a cluster cannot grow during an upgrade. Run `heliostat cluster finalize` "

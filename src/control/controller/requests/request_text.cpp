@@ -74,9 +74,10 @@ std::string describe(const OperatorRequest& request) {
                                asked.priority, in_ms(asked.ttl) / 1000, asked.pairs.size());
           },
           [](const ApplyFabric& apply) {
-            return fmt::format("fabric apply{} (policy: {:.16})",
+            return fmt::format("fabric apply{} (policy: {:.16}, ToRs: {:.8}, demand-aware spines: {:.8})",
                                apply.cancels_growths ? " --cancel-growth" : "",
-                               value_of(apply.settings, "planner.policy"));
+                               value_of(apply.settings, "planner.policy"), value_of(apply.settings, "tors"),
+                               value_of(apply.settings, "demand_aware.spines"));
           },
           [](const auto&) { return string(); },
       },
