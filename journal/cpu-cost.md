@@ -62,3 +62,17 @@ neighbouring runs; both already had feeders that send on a common grid, so that 
 Real time on 16 threads was not reached: 10 s of `drift` took 14.6 s under that load. The hosts' work alone, spread
 evenly, would be a quarter of real time. What remains is that hosts, collectors and the leader work in different
 windows of each 0.5 ms and so add up, and about 1.2 s of mostly serial loading, booting and scoring for a 5 s trace.
+
+## The hosts on `squeeze`, with two routes
+
+`squeeze` at 4,096 ToRs takes 21 cores, of which the hosts have 10.3, and the aim is 15. This is one live run of 3 s at 1,024 ToRs, on a machine that other work kept full, by `perf`.
+
+| Thread | Of the hosts' time | Of which |
+|---|---|---|
+| Emulator | 79% | Serving the ToRs' queues 37%, receivers' books 13%, encoding and checking messages 10%, the kernel 10%, routes 4%, allocation and copying 8% |
+| Agent | 21% | The meter and reports 35%, the kernel 22%, circuits 6%, allocation and copying 9%, encoding 4% |
+
+No function has over 3.4% of the emulator, and the agent's largest are the kernel's waking of threads and `DemandMeter::row`, at 2% and 1.6% of a host. There is no encryption, as processes on one machine share memory.
+
+**Nothing was changed, and the aim is missed.** The whole agent, with all of the emulator's messages and system calls, is under 4 of the 6 cores to be saved. The rest is the rate model, whose cost follows the number of its steps.
+Fewer steps would make it less exact under just this load. The bare loop, which emulates no traffic, takes 11.8 cores by itself.

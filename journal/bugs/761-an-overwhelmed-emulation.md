@@ -92,3 +92,7 @@ On three cores with nine busy loops, at load averages of 88 to 122, none of six 
 
 The rules of patience above went with the [moves between gateways](../two-gateways.md). `TwoRoutes.NoRouteChangesWhenEveryGatewayIsSlowOrAnEndStalls` holds what they held.
 Too few processors still overwhelm an emulation: 130 hosts with 780 ToRs on 32 cores reported promise 3 broken in four runs of six, and left an incomplete record in the others.
+
+## Stalls of under a lease
+
+These [no longer drop bytes](../silence-is-not-death.md), and `test_hosts_that_are_short_of_processor_time_keep_their_paths` passes. [Starts are cheaper](../a-thousand-processes.md), but overload still feeds itself.
