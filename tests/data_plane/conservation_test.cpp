@@ -172,8 +172,8 @@ TEST(Jitter, AStalledFeederDoesNotLookLikeABurst) {
 
 // Bug 4703. The streams fit only with their circuits.
 TEST(Jitter, AFeederThatStallsForMostOfALeaseStillFindsItsCircuits) {
-  Rig rig(fabric_of(16, 0, 1), {stream(0, 9, gbps(190), 1s), stream(1, 8, gbps(1), 1s)});
-  for (const int index : {0, 1}) rig.connect(index, 0, 9);
+  Rig rig(fabric_of(16, 0, 1), {stream(0, 9, gbps(790), 1s)});
+  for (int index = 0; index < 8; ++index) rig.connect(index, 0, 9);
   rig.run_until(50ms);
   rig.stall_feeders(850ms);
   rig.drain();
