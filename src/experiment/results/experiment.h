@@ -7,6 +7,7 @@
 #include "experiment/results/idle_cuts.h"
 #include "experiment/results/results_folder.h"
 #include "experiment/trace/faults_file.h"
+#include "fabric/lit_ports.h"
 #include "fabric/fabric_state.h"
 #include "fabric/layout.h"
 #include "fabric/schedule.h"
@@ -69,7 +70,7 @@ struct Experiment {
     for (ScheduleStep& step : schedule->steps) step.at = std::max(step.at, heard);
   }
   // Such a fabric has its circuits lit before any traffic comes.
-  [[nodiscard]] bool starts_lit() const { return fabric.planner.fill_from_percent == 0; }
+  [[nodiscard]] bool starts_lit() const { return keeps_ports_lit(fabric); }
   // How long that takes, once the switches serve.
   [[nodiscard]] Duration time_to_fill() const {
     return starts_lit() ? 200ms + 4 * fabric.demand_aware.longest_dark() : 0s;

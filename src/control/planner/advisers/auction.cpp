@@ -148,6 +148,7 @@ inline bool Auction::fit(Need need, Effort& effort) {
   if (now_lacks.worth == 0) return ledger_.offer_again(need.pair);
   if (now_lacks.worth < need.worth - (need.worth / kPriceSteps)) return offer(now_lacks);
   need = now_lacks;
+  if (const Time chance = slow_moves_.first_chance(need); effort.now < chance) return look_again(chance, need.pair);
   const Time since = ledger_.since(need.pair);
   const std::optional<Proposal> proposal = propose(effort.now, need, since);
   effort.work += kWorkPerSearchStep * search_.take_steps();
@@ -296,12 +297,17 @@ bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effo
     look_again(next_multiple(effort.now, board_.flight_time()), need.pair);
     return false;
   }
+  if (!slow_moves_.allows_or_risks(need, move)) {
+    look_again(slow_moves_.next_turn(), need.pair);
+    return false;
+  }
   const bool admitted = staging_.admit(effort.now, move, since, Mover::kPolicy);
   effort.work += staging_.take_work();
   if (!admitted) {
     look_again(effort.now + staging_.retry_after(), need.pair);
     return false;
   }
+  slow_moves_.note_made(need);
   board_.connect(move, need);
   effort.work += kWorkPerCircuit * std::ssize(proposal.move);
   effort.urgent = effort.urgent || heavy(need);
@@ -329,6 +335,10 @@ std::string Auction::why_waiting(Time now, TorPair pair) const {
                                 : "receive",
         at_sender ? pair.src : pair.dst, ledger_.margins().gain_percent());
   }
+  if (const Time chance = slow_moves_.first_chance(need); now < chance) {
+    return fmt::format("The optics are slow, so the need must last {:.0f} ms more before a move is likely to pay.",
+                       in_ms(chance - now));
+  }
   const std::optional<Proposal> proposal = propose(now, need, kLongAgo);
   search_.take_steps();  // An explanation must not change what the next stage holds.
   if (!proposal && ledger_.must_spare_idle(need))
@@ -344,7 +354,9 @@ std::string Auction::why_waiting(Time now, TorPair pair) const {
   if (wait > 0s)
     return fmt::format("The need is new, and must last {:.1f} ms more to rule out a burst.", in_ms(wait));
   if (waits_for_relays(board_, ledger_.bars(), need, {proposal->move.data(), proposal->move.size()}))
-    return "The circuits on its ports relay traffic that has no other way, so they move one at a time.";
+    return "The circuits on its ports relay traffic that has no other way, so only some move at a time.";
+  if (!slow_moves_.allows_or_risks(need, {proposal->move.data(), proposal->move.size()}))
+    return "The optics are slow, and its ToRs' circuits relay other traffic, so they move a few at a time.";
   if (is_guess(proposal->cost)) return "Ports are free, and the next stage will connect them.";
   return "The move takes busy circuits dark, and waits until staging has room for their traffic.";
 }

@@ -56,6 +56,7 @@ class Auction {
   Repacker& repacker_;
   mutable ChainSearch search_;  // Leaves the board as it was, so explanations may use it.
   TradeSearch trades_;
+  SlowMoves slow_moves_{board_, ledger_};
   NeedQueue queue_;
   NeedQueue guesses_;  // That found spare ports. They go first, as they yield those to any traffic.
   WorkList<TorId>

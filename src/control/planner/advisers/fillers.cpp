@@ -24,7 +24,8 @@ Fillers::Fillers(Board& board, Ledger& ledger, const PeakRows& peaks)
       bars_(ledger.bars()),
       loads_(ledger.loads()),
       peaks_(peaks),
-      most_for_pair_(2 * even_share(board.fabric())),
+      slow_moves_(board, ledger),
+      even_share_(even_share(board.fabric())),
       free_(std::size_t{2} * board.spines()),
       thinned_(2 * board.fabric().tors) {}
 
@@ -52,6 +53,21 @@ HELIO_INNER_LOOP void Fillers::step(Effort& effort) {
   rested_at_ = effort.now + kRestPerFillerWork * pass_work_;
 }
 
+void Fillers::join_loose_ends(Effort& effort) {
+  if (!bars_.has_slow_optics() || board_.findings().emptied.empty()) return;
+  const std::vector<Port> loose = std::exchange(board_.findings().emptied, {});
+  for (std::vector<TorId>& tors : free_) tors.clear();
+  for (const auto [side, spine] : loose) {
+    board_.age_emptied({side, spine});
+    free_peers({opposite(side), spine}).push_back(tor_of(side));
+  }
+  listed_ = true;
+  for (const Port port : loose) {
+    if (is_free(port.side, port.spine) && !board_.conditions().stale(tor_of(port.side))) fill(port, effort);
+  }
+  listed_ = false;
+}
+
 void Fillers::begin_pass(Effort& effort) {
   effort.work += std::ssize(bars_.turned());
   bars_.turned().drain([&](Side side) {
@@ -60,7 +76,7 @@ void Fillers::begin_pass(Effort& effort) {
   const auto sides = id_range<Side>(0, 2 * board_.fabric().tors);
   // Where traffic is announced, the next guess soon takes a free port, and a filler only makes work.
   std::ranges::copy_if(sides, std::back_inserter(pass_), [&](Side side) {
-    return bars_.is_short(side) && !bars_.expects_traffic(tor_of(side));
+    return bars_.is_short(side) && (bars_.has_slow_optics() || !bars_.expects_traffic(tor_of(side)));
   });
   effort.work += static_cast<std::int64_t>(sides.size()) / kSidesPerWork;
   listed_ = false;
@@ -124,7 +140,7 @@ Rate Fillers::room_beyond(Side far) const {
       const Side other = facing(side, peers[random_.below(peers.size())]);
       const TorPair pair = pair_of(side, tor_of(other));
       if (is_free(other, spine) && room_beyond(other) >= most * 3 / 4 && can_join(spine, pair) &&
-          spare_circuits(pair) < most_for_pair_)
+          spare_circuits(pair) < most_for_pair() && slow_moves_.has_turn({{{spine, pair.src, pair.dst}}}))
         return board_.connect({spine, pair.src, pair.dst}, kFreed);
     }
   });
@@ -135,13 +151,18 @@ Rate Fillers::room_beyond(Side far) const {
 HELIO_INNER_LOOP void Fillers::thin_out(Side side, Effort& effort) {
   const SpineSet fillers = fillers_at(side);
   if (std::exchange(thinned_[side], fillers) == fillers && !reviews_ends_) return;
-  for (SpineSet left = fillers; count(left) > most_for_pair_; effort.work += count(left) % 2) {
+  for (SpineSet left = fillers; count(left) > most_for_pair(); effort.work += count(left) % 2) {
     const TorId peer = ports_.peer(side, first(left));
     const auto [src, dst] = pair_of(side, peer);
     SpineSet spines = left & ports_.spines_to(side, peer);
     left &= ~spines;
-    for (int going = (count(spines) - most_for_pair_ + 1) / 2; going > 0; --going, spines = but_first(spines))
-      board_.disconnect({first(spines), src, dst});
+    for (int going = (count(spines) - most_for_pair() + 1) / 2; going > 0; --going, spines = but_first(spines)) {
+      if (slow_moves_.has_turn({{{first(spines), src, kNoTor}}})) {
+        board_.disconnect({first(spines), src, dst});
+      } else {
+        thinned_[side] = 0;  // So that the next pass looks again.
+      }
+    }
   }
 }
 
@@ -150,7 +171,7 @@ void Fillers::fill(Port port, Effort& effort) {
   std::vector<TorId>& peers = free_peers(port);
   TorId best = kNoTor;
   TorId any = kNoTor;
-  int fewest = most_for_pair_;
+  int fewest = most_for_pair();
   for (std::size_t tried = 0; tried < std::min(peers.size(), kMostPeersTried) && fewest > 0; ++effort.work) {
     std::swap(peers[tried], peers[tried + random_.below(peers.size() - tried)]);
     const TorId peer = peers[tried];
@@ -187,7 +208,7 @@ void Fillers::splice(Port port, TorId free_peer, Effort& effort) {
     const auto both_fit = [&] {
       Trial trial(board_.ports_for_trial());
       return std::ranges::all_of(pairs, [&](TorPair pair) {
-        if (!can_join(port.spine, pair) || spare_circuits(pair) >= most_for_pair_) return false;
+        if (!can_join(port.spine, pair) || spare_circuits(pair) >= most_for_pair()) return false;
         trial.connect({port.spine, pair.src, pair.dst});
         return true;
       });

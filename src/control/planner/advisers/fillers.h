@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "control/planner/advisers/slow_moves.h"
 #include "control/planner/room/peak_rows.h"
 
 namespace heliostat::planning {
@@ -18,6 +19,8 @@ class Fillers {
   [[nodiscard]] Time due() const;
   // Does a small part of a pass over the sides that are short of room.
   void step(Effort& effort);
+  // On slow optics, lights the ports that the draft has left empty, so that they move in the same stage.
+  void join_loose_ends(Effort& effort);
 
  private:
   void begin_pass(Effort& effort);
@@ -32,6 +35,8 @@ class Fillers {
   [[nodiscard]] SpineSet free_ports(Side side) const;
   [[nodiscard]] bool is_free(Side side, Spine spine) const;
   [[nodiscard]] SpineSet fillers_at(Side side) const;
+  // Slow optics leave much of the traffic to relays for good, so there no port is spent on a second way.
+  [[nodiscard]] int most_for_pair() const { return (bars_.has_slow_optics() ? 1 : 2) * even_share_; }
   [[nodiscard]] int spare_circuits(TorPair pair) const;
   [[nodiscard]] bool can_join(Spine spine, TorPair pair) const;
   [[nodiscard]] std::vector<TorId>& free_peers(Port port) {
@@ -43,7 +48,8 @@ class Fillers {
   Bars& bars_;
   const Loads& loads_;
   const PeakRows& peaks_;
-  int most_for_pair_;
+  SlowMoves slow_moves_;
+  int even_share_;
   std::vector<Side> pass_;  // The sides that it has yet to visit.
   // For each spine, the ToRs whose transmit ports were free earlier in this pass, and then the receivers.
   std::vector<std::vector<TorId>> free_;

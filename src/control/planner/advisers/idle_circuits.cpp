@@ -43,8 +43,10 @@ void IdleCircuits::take_idled(Effort& effort) {
       board_.disconnect(circuit);
     } else {
       // A heavy pair's circuits all cost what its last one carries, which may be little.
-      if (was >= board_.threshold() || returns_.ended_at(circuit.pair(), 0) >= effort.now - returns_.memory())
-        board_.set_idle_cost(circuit, kIdle);
+      const bool was_heavy =
+          was >= board_.threshold() || returns_.ended_at(circuit.pair(), 0) >= effort.now - returns_.memory();
+      // On slow optics they are no better than fillers, and those that lie side by side are worse.
+      if (was_heavy && !bars_.has_slow_optics()) board_.set_idle_cost(circuit, kIdle);
       (effort.now < burst_until_ ? from_bursts_ : to_sweep_).circuits.emplace_back(effort.now, circuit);
     }
   }

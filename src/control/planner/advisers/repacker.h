@@ -5,6 +5,7 @@
 
 #include "control/planner/advisers/exchange_search.h"
 #include "control/planner/advisers/path_search.h"
+#include "control/planner/advisers/slow_moves.h"
 #include "control/planner/demand/need_queue.h"
 #include "control/planner/room/staging.h"
 

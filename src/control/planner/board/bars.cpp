@@ -1,5 +1,7 @@
 #include "control/planner/board/bars.h"
 
+#include "fabric/lit_ports.h"
+
 namespace heliostat::planning {
 namespace {
 
@@ -26,13 +28,14 @@ Bars::Bars(const Fabric& fabric, const WorkingFabric& working)
       expecting_(fabric.tors),
       bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
       fills_(2 * fabric.tors),
+      has_slow_optics_(is_slow_for(fabric, fabric.flight_time())),
       seconds_short_(static_cast<std::uint8_t>(
           std::min<std::int64_t>(2 + (16 * fabric.flight_time() / 1s), kStillShort - 1))),
       short_for_(2 * fabric.tors),
       turned_(2 * fabric.tors),
       overfull_(2 * fabric.tors) {
   if (fabric.relays_over_circuits()) short_from_percent_ = fabric.planner.fill_from_percent;
-  if (short_from_percent_ != 0) return;
+  if (!is_always_short()) return;
   for (const Side side : short_for_.ids()) set_short(side, kStillShort);
 }
 
@@ -96,6 +99,17 @@ std::int64_t Bars::own_fill(Side side, const Loads& loads, std::int64_t usable_p
   return fill_of(spread + named, paths_at(tor_of(side)) * usable_percent / 100);
 }
 
+// By the newest loads, which the bars may not have followed yet.
+std::int64_t Bars::percent_full(Side side, const Loads& loads, Rate there, Rate in_all) const {
+  const std::int64_t tors = std::ssize(expecting_);
+  const Rate relayed = (loads.total_detoured + in_all) / tors;
+  const Rate remainder = loads.total_remainder / tors;
+  const Rate spread = sends(side) ? Rate(loads.senders[tor_of(side)].remainder) : remainder;
+  const Rate own = relayed + spread + loads.unplanned[side] + there;
+  const Rate shared = relayed + remainder + ((loads.total_unplanned + in_all) / tors);
+  return std::max(fill_of(own, paths_at(tor_of(side))), fill_of(shared, rotor_hops_)) * 100 / kFull;
+}
+
 bool Bars::is_overfull(Side side, const Loads& loads) const {
   return own_fill(side, loads, kUsablePercent) == kFull;
 }
@@ -150,11 +164,16 @@ bool Bars::overflows_while_dark(TorId src, Rate dark, Rate remainder) const {
 void Bars::judge_shortage(Side side, const Loads& loads, bool full) {
   if (!short_from_percent_) return;
   const bool was_short = short_for_[side] == kStillShort;
-  if (full || fill_at(side, loads, *short_from_percent_ * (was_short ? 3 : 4) / 4) == kFull) {
+  if (full || is_always_short() || fill_at(side, loads, *short_from_percent_ * (was_short ? 3 : 4) / 4) == kFull) {
     set_short(side, kStillShort);
   } else if (was_short) {
     set_short(side, seconds_short_);
   }
+}
+
+void Bars::set_slow_optics(bool slow, const Loads& loads) {
+  if (std::exchange(has_slow_optics_, slow) == slow) return;
+  for (const Side side : short_for_.ids()) judge_shortage(side, loads, fills_[side] == kFull);
 }
 
 void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {

@@ -30,6 +30,9 @@ class Bars {
   [[nodiscard]] bool is_overfull(Side side, const Loads& loads) const;
   // By how much it would overfill them, if `more` of its traffic had no circuit.
   [[nodiscard]] Rate overflow(Side side, const Loads& loads, Rate more) const;
+  // How full the other paths are at the side or in the whole fabric, whichever is more. Beside the loads, they
+  // carry the traffic that waits for dark circuits `there` and `in_all`.
+  [[nodiscard]] std::int64_t percent_full(Side side, const Loads& loads, Rate there, Rate in_all) const;
   // Overfull sides whose load may have changed. The reader removes them.
   [[nodiscard]] WorkList<Side>& overfull() { return overfull_; }
 
@@ -40,6 +43,9 @@ class Bars {
   [[nodiscard]] bool is_short(TorPair pair) const {
     return is_short(sender(pair.src)) || is_short(receiver(pair.dst));
   }
+  // On slow optics every side is, whatever its load. See advisers/slow_moves.h.
+  [[nodiscard]] bool has_slow_optics() const { return has_slow_optics_; }
+  void set_slow_optics(bool slow, const Loads& loads);
   [[nodiscard]] bool any_short() const { return short_sides_ > 0; }
   // So much traffic waits for circuits that have yet to light, at one sender or in all. If the other paths
   // cannot take it, they will not take that of the next such change either, and so count as short.
@@ -88,6 +94,8 @@ class Bars {
   [[nodiscard]] bool overfills_relays(const Loads::Sender& sender) const;
   [[nodiscard]] Worth bar_at_fill(std::int64_t fill) const;
 
+  [[nodiscard]] bool is_always_short() const { return has_slow_optics_ || short_from_percent_ == 0; }
+
   void count_second(WorkList<TorId>& to_book);
   void judge_shortage(Side side, const Loads& loads, bool full);
   void set_short(Side side, std::uint8_t seconds);
@@ -111,6 +119,7 @@ class Bars {
   IdVector<Side, std::int16_t> bars_;
   IdVector<Side, std::int16_t> fills_;              // From which each bar was set, out of kFull.
   std::optional<std::int64_t> short_from_percent_;  // None if ToRs do not relay over circuits.
+  bool has_slow_optics_;
   // A side stays short for a while after its load has fallen, as loads often come in phases.
   std::uint8_t seconds_short_;
   IdVector<Side, std::uint8_t> short_for_;  // So many more seconds, or kStillShort.

@@ -124,7 +124,9 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   account.wanted = static_cast<SpineCount>(wanted);
   if (const bool heavy = claim.worth(1) >= board_.threshold(); heavy && account.heavy_since == kNever) {
     // A pair that an earlier planner served may be of any age, so its end does not show that needs are short.
-    const bool inherited = booked_[src] == 0 && (spines & board_.draft().lit(src)) != 0;
+    // On slow optics its circuit may as well be a filler, and too long a guess is the costly mistake.
+    const bool inherited =
+        booked_[src] == 0 && (spines & board_.draft().lit(src)) != 0 && !bars_.has_slow_optics();
     account.heavy_since = inherited ? kLongAgo : heard_at;
     account.returns = returns_.started(heard_at, pair);
   } else if (!heavy && account.heavy_since != kNever) {

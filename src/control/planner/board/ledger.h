@@ -40,8 +40,8 @@ class Ledger {
   // The wait before a move that takes only spare ports. Where those relay traffic, it takes that dark.
   [[nodiscard]] Duration wait_to_connect(TorPair pair) const {
     if (!bars_.is_short(pair)) return hold_down_.to_connect(pair.src);
-    // The first is never zero, so the front leaves such a move to staging.
-    return board_.on_drained_port(pair) ? hold_down_.to_break(pair.src, 0)
+    // The first is never zero, so the front leaves such a move to the advisers.
+    return board_.on_drained_port(pair) || bars_.has_slow_optics() ? hold_down_.to_break(pair.src, 0)
                                         : hold_down_.to_take_filler(pair.src);
   }
   // The wait before a move that takes a guess's port. A pair that was guessed itself may start a phase, and

@@ -101,6 +101,8 @@ class Margins {
   [[nodiscard]] Time next_update() const { return !smallest() && wanted_ > 0 ? due_ : kNever; }
 
   [[nodiscard]] bool smallest() const { return divisor_ == kLargestDivisor; }
+  // Of the heavy pairs that have lately ended.
+  [[nodiscard]] Duration usual_length() const { return usual_length_; }
   [[nodiscard]] int gain_percent() const { return gain_percent_; }
   // Whether a move pays even at the full margin.
   static bool clear_gain(Worth worth, Worth cost) { return cost * (100 + kGainPercent) < worth * 100; }

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "fabric/lit_ports.h"
 
 namespace heliostat::planning {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 // Other policies, and devices that take one command at a time, gain nothing from a stage that comes early.
 bool suits_placer(const Fabric& fabric) {
   return fabric.planner.policy == Policy::kAdaptive && fabric.planner.rollout == RolloutMode::kLoadAware &&
-         fabric.demand_aware.overlapping_moves;
+         fabric.demand_aware.overlapping_moves && !is_slow_for(fabric, fabric.flight_time());
 }
 
 // So many rows at once may be part of a burst.

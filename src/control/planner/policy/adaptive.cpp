@@ -28,6 +28,7 @@ bool Adaptive::draft(Effort& effort) {
   idle_.advance(effort);
   advise(effort);
   if (front_.leaves_most() && most_pressing(effort.now) <= kServe) effort.needs_wait = true;
+  fillers_.join_loose_ends(effort);
   effort.resume_at(
       effort.spent() || front_.behind()
           ? effort.now

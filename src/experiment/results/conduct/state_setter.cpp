@@ -4,6 +4,7 @@
 
 #include "control/controller/reservations/job_links.h"
 #include "experiment/results/conduct/drain_sender.h"
+#include "fabric/lit_ports.h"
 
 namespace heliostat {
 namespace {
@@ -60,7 +61,7 @@ class StateRequests {
     const bool all_in_place = jobs_.size() == state.jobs.size();
     add(SetPaused{true});
     // Such a planner has lit circuits already, on ports and fibres that the state needs or leaves dark.
-    if (fabric.planner.fill_from_percent == 0 && fabric.planner.policy != Policy::kNone &&
+    if (keeps_ports_lit(fabric) && fabric.planner.policy != Policy::kNone &&
         fabric.demand_aware.spines > 0)
       add(darken_all(fabric));
     // Where ports keep failing, a job may move at once, and onto the ports of what is held back.
