@@ -1,4 +1,4 @@
-// Which fabrics keep their demand-aware ports lit, with or without traffic.
+// On which fabrics the default policy keeps the demand-aware ports lit, with or without traffic.
 #pragma once
 
 #include "fabric/fabric.h"
@@ -9,9 +9,9 @@ namespace heliostat {
 // commit and the release that a lit port adds to a move are a few percent of it. See journal/slow-optics.md.
 inline constexpr Duration kSlowFlight = 40ms;
 
-// Whether the default policy keeps the ports lit for that reason, if moves take `flight`.
+// Whether it does so for that reason, if moves take `flight`. A lit port is of use only where ToRs relay.
 inline bool is_slow_for(const Fabric& fabric, Duration flight) {
-  return flight >= kSlowFlight && fabric.relays_over_circuits() && fabric.planner.policy == Policy::kAdaptive;
+  return flight >= kSlowFlight && fabric.relays_over_circuits();
 }
 
 inline bool keeps_ports_lit(const Fabric& fabric) {

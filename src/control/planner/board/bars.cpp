@@ -28,7 +28,7 @@ Bars::Bars(const Fabric& fabric, const WorkingFabric& working)
       expecting_(fabric.tors),
       bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
       fills_(2 * fabric.tors),
-      has_slow_optics_(is_slow_for(fabric, fabric.flight_time())),
+      has_slow_optics_(fabric.planner.policy == Policy::kAdaptive && is_slow_for(fabric, fabric.flight_time())),
       seconds_short_(static_cast<std::uint8_t>(
           std::min<std::int64_t>(2 + (16 * fabric.flight_time() / 1s), kStillShort - 1))),
       short_for_(2 * fabric.tors),
