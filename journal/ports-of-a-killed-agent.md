@@ -26,7 +26,8 @@ Two cases needed care, both for a ToR that still holds an earlier boot's lease. 
 - A port that works again is normally moved again. If `timeout_ms` is shorter than a lease, that would darken it. So a circuit that has been lit throughout is reported with no move.
 
 `spec/device.pml` came first, with a second input whose Set takes this port's output. It holds, in 1.3 million states. It fails if a mark comes after its Set, if outputs are not marked,
-if a failed Set or a resting port loses its marks, or if the ports are read again at once. The two cases above are outside that model; `KilledInAMove` tests the second, which was wrong at first: [4621](bugs/4621-a-thawed-circuit-was-moved-again.md).
+if a failed Set or a resting port loses its marks, or if the ports are read again at once. The model at first left out the killed boot's leases, and the second case above was wrong in the code: [4621](bugs/4621-a-thawed-circuit-was-moved-again.md).
+It now has them, and fails if a port that thaws is set twice, or is moved though it was lit throughout. The first case needs two devices, and is still outside it.
 
 ## Results
 

@@ -2,7 +2,7 @@
  * A switch agent and one port of its gNMI device (src/drivers/gnmi). spec/handshake.pml takes it from there.
  *
  * Checked: whenever the agent takes the port for lit, the hardware has it tuned to the peer that the agent wants, and
- * no Set that is on its way will change that.
+ * no Set that is on its way will change that. And a circuit that a killed boot granted stays lit until its lease ends.
  *
  * A Set is checked against the election id on entry, and lands later, even after its agent has died or given up on
  * it. The hardware follows the configuration when it likes, and may skip steps. The state follows the hardware in the
@@ -15,6 +15,9 @@
  * An agent also marks the ports of each Set, inputs and outputs, in memory that outlasts it, until no Set can land and
  * no port rests. If it is killed, its successor makes contact at once. It leaves the marked ports alone until the wait
  * is over, and then reads their configuration again, while the subscription runs on.
+ * A ToR may hold the killed boot's lease for any time, even past that wait. Ordered moves wait for it, as in
+ * spec/handshake.pml. The agent's own do not: it clears what it finds unlit, and sets a port again once that has thawed.
+ * So the first such setting moves nothing if the circuit has been lit throughout, and there must be no second.
  * Only the log knows which boot was the last, and a log that has been forced may have lost that.
  * Left out: faults of the device, which cut a circuit whatever the agent does; a Set that lands later than the
  * device's timeout allows; and the agents of other spines, which are in spec/claims.pml.
@@ -54,6 +57,22 @@ bool forced;
 
 /* The marks of this port and of output 1. `rival` is a Set of the first contact that gives output 1 to another input. */
 bool marked, output_marked, rival, killed, frozen, output_frozen;
+
+/* The peer that a ToR may still send to, or 0. `moves_unasked` lets the next Set go without waiting for that. */
+byte leased_peer, settings_due;
+bool lit_throughout, moves_unasked;
+
+#ifdef SET_AGAIN_FOR_EACH_PORT
+#define SETTINGS_AT_THAW 2
+#else
+#define SETTINGS_AT_THAW 1
+#endif
+
+#ifdef MOVE_WHATEVER_THAWS
+#define STAYS false
+#else
+#define STAYS lit_throughout
+#endif
 
 #ifdef UNMARK_A_FAILED_SET
 #define MAY_UNMARK ((!flying[0] || unjudged) && !resting && !rival)
@@ -143,7 +162,9 @@ inline make_contact(claims) {
     set_peer = config_peer; set_open = config_open;
 #endif
     heard_peer = shown_peer; heard_status = shown_status; logged_boot = 0; recorded_boot = 1; forced = false;
-    in_contact = true; adopt()
+    in_contact = true; adopt();
+    lit_throughout = frozen && set_open && peer_shown && light == TUNED;
+    moves_unasked = leased_peer != 0 && !frozen && !lit
   }
 }
 
@@ -151,9 +172,20 @@ inline thaw() {
   d_step {
     (frozen || output_frozen) && MAY_THAW;
     output_frozen = false;
-    if :: frozen -> frozen = false; set_peer = config_peer; set_open = config_open; adopt() :: else fi
+    if
+    :: frozen -> frozen = false; lit_throughout = lit_throughout && set_peer == config_peer;
+                 set_peer = config_peer; set_open = config_open; adopt();
+                 lit_throughout = lit_throughout && lit; settings_due = (leased_peer != 0 -> SETTINGS_AT_THAW : 0)
+    :: else
+    fi
   }
 }
+
+inline set_again() {
+  d_step { settings_due > 0; settings_due--; moves_unasked = moves_unasked || !STAYS; lit_throughout = false }
+}
+
+inline end_lease() { d_step { leased_peer != 0; leased_peer = 0; settings_due = 0; moves_unasked = false } }
 
 inline send_rival() {
   d_step {
@@ -189,7 +221,7 @@ inline send(p, o, fails) {
   d_step {
     in_contact && !unjudged && !(fails && has_failed) && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
         (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN) && (p == 0 || !doubted && !resting) &&
-        !frozen && !(p == 1 && output_frozen) && !(contact == 0 && rival);
+        !frozen && !(p == 1 && output_frozen) && !(contact == 0 && rival) && (leased_peer == 0 || moves_unasked);
 #ifndef MARK_AFTER_SENDING
     marked = contact == 0;
 #endif
@@ -256,6 +288,7 @@ inline observe() {
   :: heard_status == TUNING -> light = (light == ASKED || light == TUNING -> TUNING : DARK)
   :: heard_status == DARK -> light = (light == ASKED -> ASKED : DARK)
   fi;
+  lit_throughout = lit_throughout && light == TUNED;
   if :: in_contact && awaited && light == TUNED && heard_peer == set_peer -> lit = true :: else fi
 }
 
@@ -297,6 +330,7 @@ inline end_contact(records, is_forced) {
 inline kill() {
   d_step {
     in_contact && contact == 0;
+    leased_peer = (lit -> set_peer : 0);
     killed = true; contact++; in_contact = false; lit = false; forget_failure()
   }
 }
@@ -306,7 +340,7 @@ active proctype port() {
   do
   :: make_contact(true) :: make_contact(false)
   :: end_contact(false, false) :: end_contact(true, false) :: end_contact(false, true)
-  :: kill() :: thaw() :: send_rival() :: land_rival()
+  :: kill() :: thaw() :: set_again() :: end_lease() :: send_rival() :: land_rival()
   :: d_step { in_contact && contact == 0 && (marked || output_marked) && MAY_UNMARK; marked = false; output_marked = false }
 #ifdef MARK_AFTER_SENDING
   :: d_step { in_contact && contact == 0 && flying[0]; marked = true }
@@ -322,5 +356,6 @@ active proctype port() {
      }
   :: take_notification() :: give_up() :: end_rest()
   :: assert(!lit || status == TUNED && peer == set_peer && config_peer == set_peer && config_open)
+  :: assert(leased_peer == 0 || status == TUNED && peer == leased_peer && config_peer == leased_peer && config_open)
   od
 }

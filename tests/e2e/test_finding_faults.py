@@ -115,7 +115,9 @@ def test_a_real_tors_drops_and_slow_releases_are_shown(start_agent, heliostat, b
 
 
 def test_a_slow_device_shows_in_its_own_step(heliostat, start, tmp_path):
-    rig = start(SMALL_FABRIC.replace("[demand_aware]", "[demand_aware]\nreconfiguration_us = 60000"))
+    # Without relays no filler is lit, so the pin has to move a mirror.
+    slow = "[data_plane]\nrelay_over_circuits = false\n[demand_aware]\nreconfiguration_us = 60000"
+    rig = start(SMALL_FABRIC.replace("[demand_aware]", slow))
     (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,duration_us\n0,0,9,{3 * 10**11},6000000\n")
     heliostat("schedule", "pause")
     with subprocess.Popen([rig.binary, "replay", "t.csv"], cwd=tmp_path) as replay:

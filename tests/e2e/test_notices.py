@@ -22,7 +22,9 @@ HEADER = "start_us,src,dst,bytes,duration_us\n"
 LINK_BYTES_PER_US = 12_000
 HOUR_US = 3_600_000_000
 # A circuit is lit only shortly before its traffic, so a long dark time leaves a busy machine time to see it.
-SLOW_OPTICS = SMALL_FABRIC.replace("[demand_aware]\n", "[demand_aware]\nreconfiguration_us = 500000\n")
+# Without relays, the only circuits are those that the notices earn.
+SLOW_OPTICS = SMALL_FABRIC.replace("[demand_aware]\n", "[data_plane]\nrelay_over_circuits = false\n"
+                                   "[demand_aware]\nreconfiguration_us = 500000\n")
 
 
 def row(start_us, src, dst, duration_us=100_000):

@@ -36,7 +36,7 @@ class SlowMoves {
   };
 
   [[nodiscard]] bool is_slow() const { return ledger_.bars().has_slow_optics(); }
-  [[nodiscard]] Duration move_time() const { return board_.flight_time(); }
+  [[nodiscard]] Duration move_time() const { return board_.move_time(); }
   [[nodiscard]] Time pays_from(Need need) const;
   [[nodiscard]] Time may_risk_from() const;
   [[nodiscard]] Moving moving_at(Side side) const;
