@@ -278,6 +278,7 @@ TEST(Cabled, SmallCasesComeCloseToTheBestWiring) {
 Fabric with_slow_devices(Fabric fabric) {
   fabric.demand_aware.reconfiguration = 40ms;
   fabric.demand_aware.overlapping_moves = false;
+  fabric.data_plane.relay_over_circuits = false;  // Or such slow ports would all be lit.
   return fabric;
 }
 

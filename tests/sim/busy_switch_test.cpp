@@ -13,6 +13,7 @@ class BusySwitch : public Operating {
   static Fabric with_slow_moves() {
     Fabric fabric = fabric_with(3);
     fabric.demand_aware.reconfiguration = 2 * kPatience;
+    fabric.data_plane.relay_over_circuits = false;  // Or such slow ports would all be lit.
     return fabric;
   }
   BusySwitch() : Operating(with_slow_moves()) {
