@@ -148,7 +148,8 @@ inline bool Auction::fit(Need need, Effort& effort) {
   if (now_lacks.worth == 0) return ledger_.offer_again(need.pair);
   if (now_lacks.worth < need.worth - (need.worth / kPriceSteps)) return offer(now_lacks);
   need = now_lacks;
-  if (const Time chance = slow_moves_.first_chance(need); effort.now < chance) return look_again(chance, need.pair);
+  if (const Time chance = slow_moves_.first_chance(need); effort.now < chance)
+    return look_again(chance, need.pair);
   const Time since = ledger_.since(need.pair);
   const std::optional<Proposal> proposal = propose(effort.now, need, since);
   effort.work += kWorkPerSearchStep * search_.take_steps();
@@ -336,8 +337,9 @@ std::string Auction::why_waiting(Time now, TorPair pair) const {
         at_sender ? pair.src : pair.dst, ledger_.margins().gain_percent());
   }
   if (const Time chance = slow_moves_.first_chance(need); now < chance) {
-    return fmt::format("The optics are slow, so the need must last {:.0f} ms more before a move is likely to pay.",
-                       in_ms(chance - now));
+    return fmt::format(
+        "The optics are slow, so the need must last {:.0f} ms more before a move is likely to pay.",
+        in_ms(chance - now));
   }
   const std::optional<Proposal> proposal = propose(now, need, kLongAgo);
   search_.take_steps();  // An explanation must not change what the next stage holds.

@@ -102,7 +102,8 @@ bool Balancer::make(const Move& move, Need need, Effort& effort) {
   const auto evicts_traffic = [&](CrossConnect each) {
     return each.dst == kNoTor && !is_spare(board_.ports().cost(sender(each.src), each.spine));
   };
-  const bool admitted = std::ranges::none_of(circuits, evicts_traffic) && SlowMoves(board_, ledger_).allows(need, circuits) &&
+  const bool admitted = std::ranges::none_of(circuits, evicts_traffic) &&
+                        SlowMoves(board_, ledger_).allows(need, circuits) &&
                         staging_.admit(effort.now, circuits, kLongAgo, Mover::kRelief);
   effort.work += staging_.take_work();
   if (admitted) board_.connect(circuits, need);

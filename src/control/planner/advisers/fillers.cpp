@@ -156,7 +156,8 @@ HELIO_INNER_LOOP void Fillers::thin_out(Side side, Effort& effort) {
     const auto [src, dst] = pair_of(side, peer);
     SpineSet spines = left & ports_.spines_to(side, peer);
     left &= ~spines;
-    for (int going = (count(spines) - most_for_pair() + 1) / 2; going > 0; --going, spines = but_first(spines)) {
+    for (int going = (count(spines) - most_for_pair() + 1) / 2; going > 0;
+         --going, spines = but_first(spines)) {
       if (slow_moves_.has_turn({{{first(spines), src, kNoTor}}})) {
         board_.disconnect({first(spines), src, dst});
       } else {

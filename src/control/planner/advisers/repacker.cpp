@@ -95,7 +95,8 @@ void Repacker::make(Move move, Need need, Time since, Mover mover, Effort& effor
   move = board_.with_fibres(move);
   const std::span circuits(move.data(), move.size());
   effort.work += kWorkPerCircuit * std::ssize(move);
-  if (waits_for_relays(board_, ledger_.bars(), need, circuits) || !SlowMoves(board_, ledger_).allows(need, circuits) ||
+  if (waits_for_relays(board_, ledger_.bars(), need, circuits) ||
+      !SlowMoves(board_, ledger_).allows(need, circuits) ||
       !staging_.admit(effort.now, circuits, since, mover))
     return;
   board_.connect(circuits, need);

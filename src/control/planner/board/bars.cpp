@@ -28,7 +28,8 @@ Bars::Bars(const Fabric& fabric, const WorkingFabric& working)
       expecting_(fabric.tors),
       bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
       fills_(2 * fabric.tors),
-      has_slow_optics_(fabric.planner.policy == Policy::kAdaptive && is_slow_for(fabric, fabric.flight_time())),
+      has_slow_optics_(fabric.planner.policy == Policy::kAdaptive &&
+                       is_slow_for(fabric, fabric.flight_time())),
       seconds_short_(static_cast<std::uint8_t>(
           std::min<std::int64_t>(2 + (16 * fabric.flight_time() / 1s), kStillShort - 1))),
       short_for_(2 * fabric.tors),
@@ -164,7 +165,8 @@ bool Bars::overflows_while_dark(TorId src, Rate dark, Rate remainder) const {
 void Bars::judge_shortage(Side side, const Loads& loads, bool full) {
   if (!short_from_percent_) return;
   const bool was_short = short_for_[side] == kStillShort;
-  if (full || is_always_short() || fill_at(side, loads, *short_from_percent_ * (was_short ? 3 : 4) / 4) == kFull) {
+  if (full || is_always_short() ||
+      fill_at(side, loads, *short_from_percent_ * (was_short ? 3 : 4) / 4) == kFull) {
     set_short(side, kStillShort);
   } else if (was_short) {
     set_short(side, seconds_short_);

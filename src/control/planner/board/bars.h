@@ -30,8 +30,8 @@ class Bars {
   [[nodiscard]] bool is_overfull(Side side, const Loads& loads) const;
   // By how much it would overfill them, if `more` of its traffic had no circuit.
   [[nodiscard]] Rate overflow(Side side, const Loads& loads, Rate more) const;
-  // How full the other paths are at the side or in the whole fabric, whichever is more. Beside the loads, they
-  // carry the traffic that waits for dark circuits `there` and `in_all`.
+  // How full the other paths are at the side or in the whole fabric, whichever is more. Beside the loads,
+  // they carry the traffic that waits for dark circuits `there` and `in_all`.
   [[nodiscard]] std::int64_t percent_full(Side side, const Loads& loads, Rate there, Rate in_all) const;
   // Overfull sides whose load may have changed. The reader removes them.
   [[nodiscard]] WorkList<Side>& overfull() { return overfull_; }

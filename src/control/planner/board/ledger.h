@@ -42,7 +42,7 @@ class Ledger {
     if (!bars_.is_short(pair)) return hold_down_.to_connect(pair.src);
     // The first is never zero, so the front leaves such a move to the advisers.
     return board_.on_drained_port(pair) || bars_.has_slow_optics() ? hold_down_.to_break(pair.src, 0)
-                                        : hold_down_.to_take_filler(pair.src);
+                                                                   : hold_down_.to_take_filler(pair.src);
   }
   // The wait before a move that takes a guess's port. A pair that was guessed itself may start a phase, and
   // the next rows then bring the other guess's traffic.

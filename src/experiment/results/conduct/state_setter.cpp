@@ -61,8 +61,7 @@ class StateRequests {
     const bool all_in_place = jobs_.size() == state.jobs.size();
     add(SetPaused{true});
     // Such a planner has lit circuits already, on ports and fibres that the state needs or leaves dark.
-    if (keeps_ports_lit(fabric) && fabric.planner.policy != Policy::kNone &&
-        fabric.demand_aware.spines > 0)
+    if (keeps_ports_lit(fabric) && fabric.planner.policy != Policy::kNone && fabric.demand_aware.spines > 0)
       add(darken_all(fabric));
     // Where ports keep failing, a job may move at once, and onto the ports of what is held back.
     if (fabric.demand_aware.port_failure_period == 0s) hold_back_jobs_pairs(state.circuits);
