@@ -179,5 +179,37 @@ TEST_F(SlowOptics, PortsAreStillLitAgainLongAfterTheTrafficHasEnded) {
   EXPECT_TRUE(is_all_lit());
 }
 
+// The fabric file says 10 ms. Lone hot pairs come one after another, so that each move is timed.
+class OpticsSlowerThanStated : public SlowOptics {
+ protected:
+  void play_slowly(bool by_device) {
+    start(Rate(), fabric_of(kSlowTors, kSlowSpines));
+    rig_->set_dark_time(kSlowMove);
+    for (int spine = 0; spine < kSlowSpines; ++spine)
+      rig_->planner().observe(seen::Slow{rig_->spine(spine), true, by_device});
+    for (int src = 0; src < kSlowTors; ++src) {
+      rig_->demand(src, (src + 1) % kSlowTors, gbps(100));
+      rig_->run(2 * kSlowMove);
+    }
+  }
+};
+
+TEST_F(OpticsSlowerThanStated, CountAsSlowOnceTheSwitchesHaveFoundThemSo) {
+  play_slowly(true);
+  EXPECT_TRUE(is_all_lit());
+  const std::size_t before = moves();
+  std::vector<DemandRow> rows = rig_->rows();
+  for (DemandRow& row : rows) row.remainder = kLoadThatRelays;
+  rig_->report(rows);
+  rig_->demand(0, strangers(0, 1).front(), gbps(100));
+  rig_->run(3 * kSlowMove);
+  EXPECT_EQ(moves(), before);
+}
+
+TEST_F(OpticsSlowerThanStated, DoNotWhereOnlyTheControllerOrTheAgentsAreLate) {
+  play_slowly(false);
+  EXPECT_LE(rig_->wiring().circuits().size(), 2 * kSlowTors);
+}
+
 }  // namespace
 }  // namespace heliostat

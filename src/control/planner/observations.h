@@ -69,6 +69,7 @@ struct Stalled {
 struct Slow {
   SpineId spine;
   bool slow = false;
+  bool by_device = false;  // The agent has timed a device's moves as slow.
 };
 
 // A switch has lit these planned circuits.

@@ -158,8 +158,7 @@ void Rig::step() {
     wiring_.apply(change);
     if (change.dst == kNoTor) continue;
     ++connections_;
-    lighting_.emplace_back(now_ + fabric_.demand_aware.reconfiguration,
-                           Circuit{change.spine, change.src, change.dst});
+    lighting_.emplace_back(now_ + dark_time_, Circuit{change.spine, change.src, change.dst});
   }
   intents_.staged(plan.stage.changes);
   stages_.push_back({now_, std::move(plan.stage)});

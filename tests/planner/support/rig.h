@@ -53,6 +53,8 @@ class Rig {
   void fail_over();
 
   void run(Duration span);
+  // From now on a move takes so long, whatever the fabric says.
+  void set_dark_time(Duration time) { dark_time_ = time; }
   // The circuits that are staged, but not yet lit, never will be.
   void keep_dark() { lighting_.clear(); }
 
@@ -87,6 +89,7 @@ class Rig {
   Fabric fabric_;
   Judging judging_;
   Cabling cabling_{fabric_};
+  Duration dark_time_ = fabric_.demand_aware.reconfiguration;
   Time now_ = kStart;
   Time next_plan_ = kStart;
   std::vector<DemandRow> rows_;

@@ -353,9 +353,11 @@ Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
   if (step.stalled && busy)
     out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));
   const bool was_slow = std::exchange(link.slow, stalls_.slow(spine) || link.status.moves_slowly);
+  const bool device_was_slow = std::exchange(link.slow_device, link.status.moves_slowly);
   if (planner_ == nullptr) return step.next;
   if (step.stalled) planner_->observe(seen::Stalled{spine, true});
-  if (link.slow != was_slow) planner_->observe(seen::Slow{spine, link.slow});
+  if (link.slow != was_slow || link.slow_device != device_was_slow)
+    planner_->observe(seen::Slow{spine, link.slow, link.slow_device});
   return step.next;
 }
 
@@ -381,7 +383,7 @@ void SwitchLinks::feed(Time /*now*/, Planner* planner) {
   for (const SpineId spine : state_.wiring().spines()) {
     planner->observe(seen::Usable{spine, links_[spine].usable});
     planner->observe(seen::Stalled{spine, stalls_.stalled(spine)});
-    planner->observe(seen::Slow{spine, links_[spine].slow});
+    planner->observe(seen::Slow{spine, links_[spine].slow, links_[spine].slow_device});
     planner->observe(seen::Unreached{spine, links_[spine].unreached});
     for (const Circuit& circuit : links_[spine].status.stuck) planner->observe(seen::Stuck{circuit, true});
     tell_failed_fibres(spine, {});

@@ -114,8 +114,9 @@ class SwitchLinks {
     bool verified = false;  // Its history agrees with the log.
     bool doubted = false;
     bool usable = false;
-    bool slow = false;    // It keeps stalling, or its moves are slow.
-    bool broken = false;  // Its connection, since it was last heard.
+    bool slow = false;         // It keeps stalling, or its moves are slow.
+    bool slow_device = false;  // The second of those.
+    bool broken = false;       // Its connection, since it was last heard.
     Epoch sent;
     PortEpochs changed;
     std::vector<SwitchPort> useless;  // Failed, on a lost device, or of a ToR that cannot use them.

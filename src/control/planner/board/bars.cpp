@@ -13,6 +13,10 @@ constexpr std::int64_t kFillSteps = 32;
 constexpr std::int64_t kSlotsScarceAt = 4;
 constexpr std::int64_t kSendersPerWork = 32;
 
+bool plans_as_slow(const Fabric& fabric, Duration move_time) {
+  return fabric.planner.policy == Policy::kAdaptive && is_slow_for(fabric, move_time);
+}
+
 }  // namespace
 
 Bars::Bars(const Fabric& fabric, const WorkingFabric& working)
@@ -28,8 +32,7 @@ Bars::Bars(const Fabric& fabric, const WorkingFabric& working)
       expecting_(fabric.tors),
       bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
       fills_(2 * fabric.tors),
-      has_slow_optics_(fabric.planner.policy == Policy::kAdaptive &&
-                       is_slow_for(fabric, fabric.flight_time())),
+      has_slow_optics_(plans_as_slow(fabric, fabric.flight_time())),
       seconds_short_(static_cast<std::uint8_t>(
           std::min<std::int64_t>(2 + (16 * fabric.flight_time() / 1s), kStillShort - 1))),
       short_for_(2 * fabric.tors),
@@ -173,7 +176,10 @@ void Bars::judge_shortage(Side side, const Loads& loads, bool full) {
   }
 }
 
-void Bars::set_slow_optics(bool slow, const Loads& loads) {
+void Bars::note_move_time(const Fabric& fabric, Duration move_time, const Loads& loads) {
+  const bool slow =
+      plans_as_slow(fabric, move_time) &&
+      (has_slow_optics_ || std::cmp_greater(2 * count(slow_devices_), fabric.demand_aware.spines));
   if (std::exchange(has_slow_optics_, slow) == slow) return;
   for (const Side side : short_for_.ids()) judge_shortage(side, loads, fills_[side] == kFull);
 }

@@ -45,7 +45,10 @@ class Bars {
   }
   // On slow optics every side is, whatever its load. See advisers/slow_moves.h.
   [[nodiscard]] bool has_slow_optics() const { return has_slow_optics_; }
-  void set_slow_optics(bool slow, const Loads& loads);
+  // Optics that the fabric calls quick count as slow once most switches have found their devices slow, and
+  // for as long as moves then take that long. The time alone would not do, as a busy controller adds to it.
+  void note_slow_device(Spine spine, bool slow) { assign(slow_devices_, spine, slow); }
+  void note_move_time(const Fabric& fabric, Duration move_time, const Loads& loads);
   [[nodiscard]] bool any_short() const { return short_sides_ > 0; }
   // So much traffic waits for circuits that have yet to light, at one sender or in all. If the other paths
   // cannot take it, they will not take that of the next such change either, and so count as short.
@@ -120,6 +123,7 @@ class Bars {
   IdVector<Side, std::int16_t> fills_;              // From which each bar was set, out of kFull.
   std::optional<std::int64_t> short_from_percent_;  // None if ToRs do not relay over circuits.
   bool has_slow_optics_;
+  SpineSet slow_devices_ = 0;
   // A side stays short for a while after its load has fallen, as loads often come in phases.
   std::uint8_t seconds_short_;
   IdVector<Side, std::uint8_t> short_for_;  // So many more seconds, or kStillShort.

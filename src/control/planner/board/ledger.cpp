@@ -240,6 +240,7 @@ void Ledger::catch_up(Effort& effort) {
 
 void Ledger::update_bars(Effort& effort) {
   bars_due_ = effort.now + kBarsPeriod;
+  bars_.note_move_time(board_.fabric(), board_.move_time(), loads_);
   bars_.update(effort, loads_, board_.findings().changed);
   if (bars_.any_short())
     bars_.note_named((board_.total_traffic() - loads_.total_remainder) / std::ssize(accounts_));

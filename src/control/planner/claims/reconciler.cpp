@@ -71,7 +71,9 @@ void Reconciler::take(const seen::Stalled& news) {
 }
 
 void Reconciler::take(const seen::Slow& news) {
-  if (steered(news.spine)) board_.set_slow(index_of(news.spine), news.slow);
+  if (!steered(news.spine)) return;
+  board_.set_slow(index_of(news.spine), news.slow);
+  ledger_.bars().note_slow_device(index_of(news.spine), news.by_device);
 }
 
 void Reconciler::take(const seen::Lit& news) {
