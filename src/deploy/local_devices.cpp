@@ -4,6 +4,7 @@
 
 #include "deploy/core_plan.h"
 #include "drivers/gnmi/devices_file.h"
+#include "runtime/cluster/credentials.h"
 
 namespace heliostat {
 
@@ -18,10 +19,22 @@ Result<LocalDevices> LocalDevices::start(const Cluster& cluster, int log) {
     std::vector<std::string>& command =
         commands[spine] = {own_program(),        "device",   "--seed",
                            std::to_string(seed), "--fabric", cluster.folder / Cluster::kFabricFileName};
+    std::string tls;
+    if (!cluster.local_sockets) {
+      // The agent's own credential serves for both ends, so the run needs no second authority.
+      const std::string authority = absolute(authority_file(cluster.credentials()));
+      const std::string own = absolute(identity_file(cluster.credentials(), node_of(spine)));
+      command.insert(command.end(), {"--ca", authority, "--cert", own, "--key", own});
+      const auto in_folder = [&](const std::string& path) {
+        return std::filesystem::relative(path, cluster.folder).string();
+      };
+      tls = fmt::format(R"(, ca = "{0}", cert = "{1}", key = "{1}", server_name = "localhost")",
+                        in_folder(authority), in_folder(own));
+    }
     for (std::size_t place = 0; const DeviceId id : ids) {
       const Device& device = made.devices_[id] = {spine, place++, HELIO_TRY(reserve_port())};
       const std::string address = Address{std::string(kLoopback), device.port.port}.text();
-      entries += fmt::format("  {{ device = {}, address = \"{}\" }},\n", id, address);
+      entries += fmt::format("  {{ device = {}, address = \"{}\"{} }},\n", id, address, tls);
       command.insert(command.end(), {"--listen", address});
     }
   }

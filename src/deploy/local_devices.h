@@ -10,7 +10,7 @@
 namespace heliostat {
 
 // The emulated devices of the demand-aware spines of a cluster on this machine: a `heliostat device` process
-// for each spine. They go when this does.
+// for each spine. They use TLS if the cluster's own processes do, and go when this does.
 class LocalDevices {
  public:
   // Also writes the cluster's devices file, so call it before the switches start.

@@ -156,3 +156,16 @@ def test_a_device_outlives_a_restart_of_its_server_during_a_slow_set(binary, tmp
                     assert any("has restarted" in line for line in device.process.stderr)
         finally:
             device.kill()
+
+
+def test_a_run_over_tcp_reaches_its_devices_by_tls(binary, tmp_path):
+    write_cabled_inputs(tmp_path, 60)
+    command = [binary, "run", "--gnmi", "--tcp", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.DEVNULL) as run:
+        try:
+            log = tmp_path / "r" / "nodes.log"
+            wait_until(lambda: log.exists() and log.read_text().count("is in contact with the device") >= 8)
+            devices = tomllib.loads((tmp_path / "r" / "cluster" / "devices.toml").read_text())["device"]
+        finally:
+            run.terminate()
+    assert [device["ca"] for device in devices] == ["credentials/ca.pem"] * 8
