@@ -164,6 +164,26 @@ TEST_F(State, ASnapshotOpensWithMoreSpinesAndKnowsWhichWereAdded) {
   EXPECT_FALSE(restore_snapshot(encode_snapshot(grown), {}, state_));
 }
 
+TEST_F(State, AFabricFromBeforeAGrowthIsToldTheSizeOfTheLog) {
+  const IdLimits limits{.tors = fabric_.tors, .spines = fabric_.spine_count()};
+  Fabric larger = fabric_;
+  larger.tors = 12;
+  larger.demand_aware.spines = 5;
+  const auto gives_size = HasSubstr("the log is for 12 ToRs and 5 demand-aware spines");
+  CommittedState grown(larger);
+  const AdmitEntry admit{grown.facts().shape, SpineId(larger.spine_count() - 1), Incarnation(1)};
+  EXPECT_THAT(decode_next_entry(encode_entry(admit), limits, state_).error().message, gives_size);
+
+  ASSERT_TRUE(grown.apply(Token(1), admit));
+  ASSERT_TRUE(grown.apply(Token(1), StageEntry{.stage = {{change(2, 0, 11)}}}));
+  EXPECT_THAT(restore_snapshot(encode_snapshot(grown), limits, state_).error().message, gives_size);
+
+  commit(1, FabricEntry{.request = RequestId(1), .tors = 12, .growths = {{12, "", 5}}});
+  const std::string pin = encode_entry(SettingEntry{RequestId(2), SetPins{.pin = {circuit(2, 0, 11)}}});
+  EXPECT_THAT(decode_next_entry(pin, limits, state_).error().message, gives_size);
+  EXPECT_THAT(decode_next_entry(pin + "x", limits, state_).error().message, HasSubstr("malformed"));
+}
+
 TEST_F(State, KeepsWhatAWaitingStepCountsOnAcrossSnapshotsUntilAnotherSchedule) {
   const auto reopen = [&] {
     const std::string snapshot = encode_snapshot(state_);

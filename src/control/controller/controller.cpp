@@ -439,7 +439,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   Result<> apply_entry(LogPosition position, std::string_view payload) {
     end_lost_leadership(*turn_.out);
-    Entry entry = HELIO_TRY(decode_entry(payload, site_.id_limits()));
+    Entry entry = HELIO_TRY(decode_next_entry(payload, site_.id_limits(), state_));
     if (!state_.admits(entry)) return {};
     if (leader_ && is_long_job(state_, entry)) raft_.expect_pause(kLongJobPause);
     const Epoch before = state_.facts().epoch;

@@ -11,7 +11,7 @@ class LogReplay final : public StateMachine {
   explicit LogReplay(const Site& site) : limits_(site.id_limits()), state_(site.fabric) {}
 
   Result<> apply(LogPosition position, std::string_view payload) override {
-    const Entry entry = HELIO_TRY(decode_entry(payload, limits_));
+    const Entry entry = HELIO_TRY(decode_next_entry(payload, limits_, state_));
     return state_.admits(entry) ? state_.apply(position.term, entry) : Result<>();
   }
   [[nodiscard]] FrozenState snapshot() const override { return freeze(state_); }

@@ -1,5 +1,7 @@
 #include "control/controller/state/stored_form.h"
 
+#include <ranges>
+
 #include "base/codec.h"
 #include "control/controller/earlier/earlier_forms.h"
 #include "control/controller/state/stored_parts.h"
@@ -99,6 +101,11 @@ Result<T> decode_stored(std::string_view bytes, const IdLimits& limits) {
   return decode_body<T>(bytes, limits);
 }
 
+Result<StoredState> decode_snapshot(std::string_view bytes, const IdLimits& limits) {
+  return has_present_fields(bytes) ? decode_stored<StoredState>(bytes, limits)
+                                   : decode_earlier_snapshot(bytes, limits);
+}
+
 }  // namespace
 
 std::string encode_entry(const Entry& entry, ClusterVersion version) {
@@ -108,6 +115,20 @@ std::string encode_entry(const Entry& entry, ClusterVersion version) {
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
   return has_present_fields(bytes) ? decode_stored<Entry>(bytes, limits)
                                    : decode_earlier_entry(bytes, limits);
+}
+
+Result<Entry> decode_next_entry(std::string_view bytes, const IdLimits& limits, const CommittedState& state) {
+  Result<Entry> entry = decode_entry(bytes, limits);
+  if (entry) return entry;
+  const Result<Entry> unbounded = decode_entry(bytes, {});
+  if (!unbounded) return entry;
+  const FabricShape& ours = state.facts().shape;
+  if (const auto* admit = std::get_if<AdmitEntry>(&*unbounded))
+    HELIO_TRY(check_shape("log", admit->shape, ours));
+  // A growth's absent ToRs are drained before any switch is admitted with its size.
+  for (const Growth& growth : acknowledged_growths(state.facts()) | std::views::reverse)
+    HELIO_TRY(check_shape("log", {growth.tors, ours.first_spine, growth.spines_or(ours.spines)}, ours));
+  return entry;
 }
 
 // Every version that has them gives them the same index.
@@ -181,8 +202,12 @@ std::string encode_outline(const CommittedState& state) {
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
-  StoredState stored = HELIO_TRY(has_present_fields(bytes) ? decode_stored<StoredState>(bytes, limits)
-                                                           : decode_earlier_snapshot(bytes, limits));
+  Result<StoredState> read = decode_snapshot(bytes, limits);
+  if (!read) {
+    if (const Result<StoredState> unbounded = decode_snapshot(bytes, {}))
+      HELIO_TRY(check_shape("log", unbounded->facts.shape, state.facts().shape));
+  }
+  StoredState stored = HELIO_TRY(std::move(read));
   state.restore_version(version_of(bytes));
   HELIO_TRY(state.restore_notices(std::move(stored.notices)));
   return state.restore(std::move(stored.facts), stored.circuits, std::move(stored.tail));

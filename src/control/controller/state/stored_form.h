@@ -22,6 +22,8 @@ void serialize(Decoder& in, StoredState& state);
 
 std::string encode_entry(const Entry& entry, ClusterVersion version = oldest_version());
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
+// For the entry that follows `state`. If only a larger fabric could read it, the error gives that one's size.
+Result<Entry> decode_next_entry(std::string_view bytes, const IdLimits& limits, const CommittedState& state);
 // Without decoding it.
 bool is_notice_entry(std::string_view bytes);
 // A replica stops at a committed entry that it cannot read, so a leader tries first.
