@@ -28,6 +28,9 @@ At 1,024 ToRs the same changes added only about 1 ms to the p99, which is why no
 
 The time was not in one place. Rebuilding the rows of peaks took up to 37 ms, and was done for every report of a trial, uncounted. Searches for static routes and samples of relays made the stalls of seconds. With 16,384 circuits resting, going over them took 1 to 3 ms in every plan.
 
+Rehearsals have since come to charge three times as much for planning. By that, the p99 during the drain of one spine is 11.9 ms on `drift`, against 11.4 with no change, and 19.2 against 14.9 on `squeeze`. The schedule gives 17.9 there.
+One need of `squeeze` was then never met, and five during the drain of four spines. Those runs dropped nothing. What makes up the 4 ms was not measured.
+
 ## The options
 
 Only the last was built.
@@ -51,6 +54,7 @@ So the rules of room are still written once, and the copy never has anything to 
 | What if the fabric changes during a turn? | The verdict names the faults, drains and forced circuits that it went by, and is void under others |
 | Who knows that a step is done? | The planner, which tells the judge. The policy may move the port again before the judge would see the circuit |
 | The policy's replacements for drained circuits? | They need room for good too, so the planner sends them as questions |
+| Many reports of a trial in one batch? | All count as quiet time, but only the last is held against the peaks. At first only the last was kept, and a slow judge's drain took 1,035 ms where about 400 do |
 | Identical replay? | With no thread, the turn runs at once, and its verdict is held back for its counted work |
 
 ## What it costs
@@ -75,4 +79,4 @@ A temporary switch gave every fabric a judge, however small.
 The one that was lost drains five of eight spines, a millisecond apart. Each drain voided the permits for the replacements. The policy then asked about other ports, and the estimate of relays counts on no circuit that was lately asked about, so it refused them all.
 A planner that judges for itself makes each move before the next question. That, and the time of a round trip, is why fabrics of up to 256 ToRs have no judge.
 
-The thread has not been timed live at 4,096 ToRs.
+The thread has not been timed live at 4,096 ToRs. With or without it, the drain of one spine in the runs above is done only 4.5 s after the traffic has ended. Why was not traced.

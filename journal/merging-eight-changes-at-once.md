@@ -55,4 +55,4 @@ The first whole run took 28 minutes on a shared machine, with a nearly empty cac
 | A page linked to a file that is not installed | New figures were merged without the tests of the manual, which take 9 s without their examples |
 
 One thing was left untraced. A model that tested the table of claims ran a recorded load on duplex links twice, and both times saw a job listed on a part that was being drained, against none of three runs before the change.
-In the record that it read, the job had moved before the drain was `done`. The older program lists such a job briefly too, so that check may be too strict.
+In the record that it read, the job had moved before the drain was `done`. The older program lists such a job briefly too, so that check may be too strict. [It was](table-of-claims.md#a-job-listed-on-a-drained-part).

@@ -63,3 +63,44 @@ The guess had been that the copies were the bulk. They were about 300 lines. The
 
 Two wider rules still have several homes. Which circuits a change takes dark is worked out against the draft in `Targets`, and against the log in `StagedSteps`, for force and staged steps.
 And `done` for a drain and for a job is still decided apart from `RequestWatch`, as those rest on the hosts' word and on the job's own moves.
+
+## Afterwards
+
+`RequestWatch` now ends every request, a job's too. The rule for whose ports a change takes is one function, which the planner's table and the leader's wiring share.
+Whose fibres it takes is still written twice, in `FibreCount` and `PortTable`. One walks lists by traffic, and the other bit masks by price, on the path of every need. Force still works out its victims from the log.
+
+**The code has grown, and the aim of 1,500 fewer lines is missed.** The count is `wc -l` of these, with comments and blank lines:
+
+- `control/controller`: `requests/`, `reservations/`, `leader_core`, `state/intents`, and `live/rollout`, `rest_keeper` and `restart_hold`
+- `control/dry_run`, `experiment/fast/requests` and `drain_orders`, and `fabric/displaced.h`
+- `control/planner`: `planner`, `claims.h`, what is now `claims/`, and `room/permits`
+
+| At | Lines |
+|---|---|
+| f3cab7b4 | 11,566 |
+| d5870680, after the table, and after other work in the same files | 12,824 |
+| After [the judge](judge-on-its-own-thread.md), and growth | 13,709 |
+
+A search for repeated runs of five lines found none in these files but lists of constants, members and includes. Reading most of them found no copied logic of any size either. To lose 3,600 lines, behaviour would have to go.
+The leader also still keeps two records of peaks, its own and its planner's.
+
+`OneOutcome` has 336 cases: nine kinds of request, forced and not, on plain, duplex and cabled fabrics. Force changes the outcome of 42, among drains, schedules and pins on each kind of fabric. A reservation's dry run was missing, and has been added.
+Restores and applied settings are left out.
+
+`bench/search/changes.py` was run against 0.8.0 at the end. Of 149 cases, each program finishes 81. One is now left dropping 0.002% of its traffic, against none. That is seed 87, which ends as before once rehearsals charge a third as much for planning, as they used to.
+Under 0.8.0 the same case drops seven times as much in all, but has stopped by the end. Of 23 cases at 288 ToRs, 0.8.0 leaves one dropping, and this program none.
+
+## A job listed on a drained part
+
+A checker of recorded loads had twice seen that on duplex links since the table, and not before it. Its rule was that no job is listed on a part whose drain has committed.
+Six live runs of 60 to 80 s were recorded with each program, on duplex fabrics, half of them with faults.
+
+| Program | Runs with such a list | Such lists | Those after the drain was `done` |
+|---|---|---|---|
+| 0.8.0 | 4 | 97 | 0 |
+| With the table and the judge | 2 | 18 | 0 |
+
+So the table did not cause it, and the rule is too strict. A job keeps its old circuit until the new one is lit, and the drain waits for that. In the record that was read closely, the job's last circuits left after 1.2 s, and the drain was `done` at 1.46 s.
+`JobOnDrainedPart` holds the true rule: a job is never listed on a part that is called safe.
+
+The same checker calls the later steps of such a move a rearrangement without cause, once under each program. In one run it also found a job's link missing for 0.2 s. One of its ToRs used every spine, so the drain needed a swap, which the manual allows to be dark.
