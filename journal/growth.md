@@ -73,6 +73,7 @@ Copying a share deletes nothing, so their old machines kept keys of another mach
 | Gave `--devices-file` only the new device | The old ones became emulated, and `status` was healthy | Old devices must keep their addresses and port names, and old ToRs their networks, sockets and interfaces |
 | Named the larger file with `--cancel-growth` | The cluster grew | Invalid |
 | Used a folder of the other size | "No controller replica answers" | Every command names the size as a cause |
+| Grew beside a switch that was drained and revoked | The command waited 120 s for it | It waits for nothing that is drained, and says that it is waiting |
 | Read `history` | It did not show the size | It does |
 
 ## What remains

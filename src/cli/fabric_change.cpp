@@ -74,6 +74,10 @@ Result<> update_shares(const Cluster& cluster) {
 // A supervisor starts the new processes once it has read the cluster file again.
 Result<> restart_here(const Cluster& before, const Cluster& grown) {
   if (roster_text(before) != roster_text(grown)) HELIO_TRY(reload_supervisor(grown.folder));
+  fmt::print(
+      stderr,
+      "Restarting all processes, and waiting up to {} s. `heliostat status` shows what is not ready.\n",
+      kTimeToGrow / 1s);
   HELIO_TRY(restart_into(before, grown, kTimeToGrow));
   unmark_growth(grown.folder);
   return {};

@@ -232,12 +232,20 @@ Result<> check_all_answer(const Cluster& cluster) {
 
 Result<> restart_into(const Cluster& before, const Cluster& after, Duration patience) {
   const std::unique_ptr<Runtime> old_runtime = HELIO_TRY(Runtime::create(before));
-  Survey running;
-  for (const NodeId id : all_nodes_of(before)) running.ask(id, RecordRequest{.events = false});
+  Survey running = status_survey(all_nodes_of(before));
   HELIO_TRY(old_runtime->run(running, [&] { return running.finished(); }));
+  const ControllerStatus* best = best_status(*before.site, replicas_of(before), running);
+  // What is drained need not come back.
+  const std::set<NodeId> drained =
+      best != nullptr ? drained_nodes(*before.site, best->drains) : std::set<NodeId>();
+  Survey records;
+  for (const NodeId id : running.answers() | std::views::keys) {
+    if (!drained.contains(id)) records.ask(id, RecordRequest{.events = false});
+  }
+  HELIO_TRY(old_runtime->run(records, [&] { return records.finished(); }));
   Boots awaited = any_boot(after.working_nodes());
   for (auto& [id, boot] : awaited) {
-    if (const auto* record = running.answer<Record>(id)) boot = record->incarnation;
+    if (const auto* record = records.answer<Record>(id)) boot = record->incarnation;
   }
   HELIO_TRY(ask_to_restart(*old_runtime, all_nodes_of(before)));
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(after));

@@ -68,6 +68,13 @@ def test_neither_a_cancel_nor_a_stopped_cluster_grows(heliostat, rig, tmp_path):
     assert files_in(rig.folder) == before
 
 
+def test_a_growth_does_not_wait_for_a_drained_switch_that_is_revoked(heliostat, rig, tmp_path):
+    heliostat("drain", "--spine", 7)
+    heliostat("credential", "revoke", "switch:7")
+    heliostat("fabric", "apply", larger(tmp_path, tors=20))
+    heliostat("schedule", "pin", 6, 0, 19)
+
+
 def test_a_fabric_with_no_demand_aware_spine_gains_its_first(heliostat, start, tmp_path):
     start(SMALL_FABRIC.replace("spines = 2", "spines = 0"))
     heliostat("fabric", "apply", larger(tmp_path, tors=20))
