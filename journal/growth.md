@@ -74,6 +74,7 @@ Copying a share deletes nothing, so their old machines kept keys of another mach
 | Named the larger file with `--cancel-growth` | The cluster grew | Invalid |
 | Used a folder of the other size | "No controller replica answers" | Every command names the size as a cause |
 | Grew beside a switch that was drained and revoked | The command waited 120 s for it | It waits for nothing that is drained, and says that it is waiting |
+| Called off a second growth | It put back the `devices.toml.before` of the first | Each growth removes such copies first |
 | Read `history` | It did not show the size | It does |
 
 ## What remains

@@ -73,12 +73,18 @@ Result<> update_shares(const Cluster& cluster) {
 
 // A supervisor starts the new processes once it has read the cluster file again.
 Result<> restart_here(const Cluster& before, const Cluster& grown) {
-  if (roster_text(before) != roster_text(grown)) HELIO_TRY(reload_supervisor(grown.folder));
+  if (roster_text(before) != roster_text(grown))
+    HELIO_TRY(with_how_to_go_on(reload_supervisor(grown.folder)));
   fmt::print(
       stderr,
       "Restarting all processes, and waiting up to {} s. `heliostat status` shows what is not ready.\n",
       kTimeToGrow / 1s);
-  HELIO_TRY(restart_into(before, grown, kTimeToGrow));
+  if (const Result<> ready = restart_into(before, grown, kTimeToGrow); !ready) {
+    return failed(
+        "the folder has grown, but the cluster is {}. `heliostat status` says why. Mend that, and repeat the "
+        "command",
+        ready.error().message);
+  }
   unmark_growth(grown.folder);
   return {};
 }
@@ -172,7 +178,7 @@ Result<bool> FabricChange::resume_growth(const Cluster& before, const Cluster& c
   // A forced resume since the last try may have lost the growth.
   const OperatorReply reply =
       runs_with_its_files(before) ? HELIO_TRY(make_log_ready(before, file)) : OperatorReply();
-  if (here && reply.outcome == Outcome::kDone) HELIO_TRY(with_how_to_go_on(restart_here(before, cluster)));
+  if (here && reply.outcome == Outcome::kDone) HELIO_TRY(restart_here(before, cluster));
   HELIO_TRY(present_growth(reply, cluster));
   return true;
 }
@@ -220,7 +226,7 @@ Result<> FabricChange::grow(const Cluster& cluster, const NextFabric& file) {
   if (here) HELIO_TRY(with_how_to_go_on(check_all_answer(cluster)));
   HELIO_TRY(with_how_to_go_on(write_growth(cluster, grown, equipment)));
   HELIO_TRY(with_how_to_go_on(update_shares(grown)));
-  if (here) HELIO_TRY(with_how_to_go_on(restart_here(cluster, grown)));
+  if (here) HELIO_TRY(restart_here(cluster, grown));
   return present_growth(reply, grown);
 }
 

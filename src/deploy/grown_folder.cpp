@@ -37,6 +37,9 @@ Result<> write_growth(const Cluster& present, const Cluster& grown, FileTexts eq
   const fs::path draft = committed.string() + std::string(kUnfinishedSuffix);
   std::error_code ignored;
   fs::remove_all(draft, ignored);
+  // A copy that an earlier growth has left must not be put back if this one is called off.
+  for (const std::string_view name : {kDevicesFileName, kTorsFileName})
+    fs::remove(earlier_file(present.folder / name), ignored);
   for (const std::string_view name : files | std::views::keys)
     HELIO_TRY(prepare_to_replace(present.folder / name));
 

@@ -103,9 +103,10 @@ def test_each_new_box_gets_its_own_machine(heliostat, make, tmp_path):
 
 def test_a_growth_can_be_called_off_until_the_restart(heliostat, make, tmp_path):
     machines = make()
+    (machines.folder / "devices.toml.before").write_text("of an earlier growth")
     heliostat("cluster", "grow", larger(tmp_path, spines=4))
-    for name in ["fabric.toml", "cluster.toml"]:
-        (machines.folder / f"{name}.before").replace(machines.folder / name)
+    for file in list(machines.folder.glob("*.before")):
+        file.replace(file.with_suffix(""))
     heliostat("cluster", "split")
     heliostat("fabric", "apply", "f.toml", "--cancel-growth")
     heliostat("cluster", "grow", larger(tmp_path, spines=3))
