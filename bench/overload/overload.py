@@ -110,6 +110,7 @@ def measure(options: argparse.Namespace, per_second: float, folder: Path) -> str
         seen = play_live(heliostat, options, folder)
     else:
         costs = f"planning_step_ns = {20 * options.slower}\nhop_us = {options.hop_us}\n"
+        costs += f"demand_row_ns = {options.row_ns}\n"
         (folder / "f.toml").write_text(f"tors = {options.tors}\n[rehearsal]\n{costs}")
         words = f"rehearse --trace trace.csv --fabric f.toml --out out --threads 1 --engine {options.engine}"
         heliostat(*words.split()).communicate()
@@ -123,6 +124,7 @@ def main() -> None:
     parser.add_argument("--brief-ms", nargs=2, type=int, default=[20, 40], help="the range of brief pairs' lengths")
     parser.add_argument("--gap-ms", type=int, default=0, help="the longest pause between a pair and its successor")
     parser.add_argument("--hop-us", type=int, default=100, help="the delay of a rehearsal's control network")
+    parser.add_argument("--row-ns", type=int, default=300, help="what a row costs each process of a rehearsal")
     parser.add_argument("--engine", default="full", help="of a rehearsal")
     parser.add_argument("--slower", type=int, default=50, help="how many times the planner is slowed")
     parser.add_argument("--tors", type=int, default=256)

@@ -27,6 +27,14 @@ def test_four_times_the_limit_costs_only_brief_pairs(binary, engine):
     assert lasting_ms < 100
 
 
+@pytest.mark.parametrize("engine", ["full", "fast"])
+def test_so_does_a_queue_of_rows_that_the_planner_cannot_see(binary, engine):
+    slow_rows = ("--slower", 1, "--row-ns", 3000, "--gap-ms", 4, "--engine", engine)
+    circuits, useful, lasting_ms = measure(binary, 120, "--tors", 512, *slow_rows)
+    assert useful > 0.6 * circuits
+    assert lasting_ms < 100
+
+
 def test_a_far_leader_builds_no_circuits_for_pairs_that_end_first(binary):
     far = ("--slower", 1, "--hop-us", 5000, "--gap-ms", 5)
     circuits, _, lasting_ms = measure(binary, 10, "--brief-ms", 20, 30, *far)

@@ -53,6 +53,13 @@ TEST_F(RationingTest, SwitchesThatFallBehindUnderLoadLimitTheCredits) {
   EXPECT_GT(interval(), 0s);
 }
 
+TEST_F(RationingTest, SoDoRowsThatQueueBeforeThePlanner) {
+  run(50ms, 0ms);
+  rationing_.set_row_age(10ms);
+  run(100ms, 0ms);
+  EXPECT_GT(interval(), 0s);
+}
+
 TEST_F(RationingTest, SlowMovesUnderALightLoadOnlyTellTheDelay) {
   run(100ms, 0ms, 25ms, 1);
   EXPECT_EQ(rationing_.ration(), Ration{.delay = 25ms});

@@ -51,6 +51,11 @@ struct Faults {
   LinkFaults faults;
 };
 
+// Rows have lately taken at least this long from their hosts to the leader.
+struct RowAge {
+  Duration age{};
+};
+
 // The circuits of an unusable spine carry nothing, and no new one is put there.
 struct Usable {
   SpineId spine;
@@ -125,9 +130,9 @@ struct TrialReport {
 
 }  // namespace seen
 
-using Observation =
-    std::variant<seen::Expected, seen::Stale, seen::Gone, seen::Peaks, seen::Faults, seen::Usable,
-                 seen::Stalled, seen::Slow, seen::Lit, seen::Stuck, seen::FailedPort, seen::DarkFibres,
-                 seen::Unreached, seen::ForeignStage, seen::TrialsPossible, seen::TrialReport>;
+using Observation = std::variant<seen::Expected, seen::Stale, seen::Gone, seen::Peaks, seen::Faults,
+                                 seen::RowAge, seen::Usable, seen::Stalled, seen::Slow, seen::Lit,
+                                 seen::Stuck, seen::FailedPort, seen::DarkFibres, seen::Unreached,
+                                 seen::ForeignStage, seen::TrialsPossible, seen::TrialReport>;
 
 }  // namespace heliostat

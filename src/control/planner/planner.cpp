@@ -49,6 +49,7 @@ class StagedPlanner final : public Planner {
     bursts_.set_demand(now, rows, may_place_ahead());
   }
   void observe(Observation observation) override {
+    if (const auto* rows = std::get_if<seen::RowAge>(&observation)) return rationing_.set_row_age(rows->age);
     if (const auto* lit = std::get_if<seen::Lit>(&observation)) time_move(*lit);
     bursts_.observe(std::move(observation));
   }

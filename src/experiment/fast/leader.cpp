@@ -198,6 +198,7 @@ void Leader::take_messages(Time now) {
     const auto& [arrives, host, rows_read, reports, collected] = inbox_.front();
     if (!reports) continue;
     demand_.take(now, host, *reports);
+    demand_.note_row_age(now, now - reports->stamp.sent_at);
     if (heard_.size() == kMostReportsHeard) heard_.clear();
     heard_.push_back({host, reports->stamp.sent_at, now});
   }

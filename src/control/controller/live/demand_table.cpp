@@ -87,7 +87,20 @@ bool DemandTable::continue_update(Time now, Source& source, const DemandUpdate& 
   if (source.has_gap) return true;  // The ages speak of rows that we may not have.
   for (const HostAge& report : *intake.ages) take_age(now, source.heard_at, report, source);
   tell_planner(now);
+  if (intake.ages->empty()) return true;
+  // Even at a collector that keeps up, a host's oldest row waits for its period, and the word of it for half.
+  const Duration at_collector =
+      std::ranges::min(*intake.ages, {}, &HostAge::age).age - control_.report_period * 3 / 2;
+  note_row_age(now, now - source.heard_at + std::max(at_collector, update.distance));
   return true;
+}
+
+void DemandTable::note_row_age(Time now, Duration age) {
+  least_row_age_ = std::min(least_row_age_, age);
+  if (now < row_age_due_ || planner_ == nullptr) return;
+  row_age_due_ = now + control_.report_period;
+  age = std::chrono::floor<std::chrono::milliseconds>(std::exchange(least_row_age_, Duration::max()));
+  if (std::exchange(told_row_age_, age) != age) planner_->observe(seen::RowAge{age});
 }
 
 // Returns false if the update is malformed.
@@ -458,6 +471,7 @@ void DemandTable::tell_freshness(HostId id) {
 void DemandTable::feed(Time now, Planner* planner) {
   take_waiting_updates();
   planner_ = planner;
+  told_row_age_ = {};
   if (planner == nullptr) return;
   planner->observe(seen::Faults{faults_});
   planner->observe(seen::Peaks{rows_.peaks()});

@@ -36,6 +36,9 @@ class DemandTable {
   void take(Time now, HostId host, const Reports& reports);
   // The same, but the rows of a burst go to the planner before they are filed.
   void take(Time now, HostId host, Reports&& reports);
+  // Rows have come that were measured so long ago. The planner hears the least of each report period, so one
+  // slow host or collector does not count.
+  void note_row_age(Time now, Duration age);
   void disconnected(std::uint32_t collector);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
   Time advance(Time now, bool leading, Outbox& out, const SwitchesOn& switches = {});
@@ -226,6 +229,9 @@ class DemandTable {
   Time first_sweep_ = kNever;     // The silence of a host that was never heard counts from here.
   Time in_touch_since_ = kNever;  // With a leader and a collector.
   Time next_note_ = kLongAgo;
+  Duration least_row_age_ = Duration::max();  // Since the planner could last be told.
+  Duration told_row_age_{};
+  Time row_age_due_ = kLongAgo;
   RowAges row_ages_;
   ByteCounter dropped_;
 };

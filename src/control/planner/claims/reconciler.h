@@ -84,6 +84,7 @@ class Reconciler {
   void take(const seen::Gone& news);
   void take(const seen::Usable& news);
   void take(const seen::Faults& news);
+  static void take(const seen::RowAge& /*news*/) {}  // Only the ration goes by it.
   void take(const seen::Peaks& news) { peaks_.recall(news.peaks); }
   void take(const seen::Stalled& news);
   void take(const seen::Slow& news);

@@ -55,7 +55,7 @@ void Rationing::review(Time now) {
   const Tally tally = std::exchange(tally_, {.began = now});
   const std::int64_t served = mul_div(tally.changes, Duration(1s).count(), (now - tally.began).count());
   const bool is_measured = moves_.measured_at() > tally.began;
-  const Duration move = is_measured ? moves_.usual() : light_move_;
+  const Duration move = is_measured ? row_age_ + moves_.usual() : light_move_;
   if (served < kLightLoad || move < light_move_) light_move_ = move;
   const Duration wait = (tally.least_wait + tally.longest_wait) / 2;
   const auto count = [](int& periods, bool holds) {

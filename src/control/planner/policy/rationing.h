@@ -10,10 +10,10 @@
 
 namespace heliostat::planning {
 
-// A need is late by the time that its row waits for the planner, and by the time that its move takes beyond
-// what moves take under a light load. A burst makes needs late for a moment. If all are late for several
-// periods on end, the hosts get credits for as many new pairs as the planner has been serving. From then on
-// the credits fall while needs are late, and rise while they are not.
+// A need is late by the time that its row waits for the planner, and by the time that its report and its
+// move take beyond what they take under a light load. A burst makes needs late for a moment. If all are late
+// for several periods on end, the hosts get credits for as many new pairs as the planner has been serving.
+// From then on the credits fall while needs are late, and rise while they are not.
 //
 // Where circuits are slow for another reason, such as a far leader, the ration only tells the hosts of the
 // delay. See journal/rations.md.
@@ -35,6 +35,7 @@ class Rationing {
   // A plan has been made. The rows that it left for lack of time have waited since `left_since`, and
   // `needs_wait` is as in Effort.
   void note_plan(Time now, std::int64_t changes, Time left_since, bool needs_wait);
+  void set_row_age(Duration age) { row_age_ = age; }  // As in seen::RowAge.
   void plan_took(Duration time) { took_ = time; }
   // While an operator's change waits, rows must name all traffic, since the change is judged by them.
   void withhold(bool withheld) { withheld_ = withheld; }
@@ -59,10 +60,11 @@ class Rationing {
   Duration flight_;
   Duration period_;
   Duration allowed_;          // So late a need may be.
-  Duration light_move_;       // What a move takes under a light load.
+  Duration light_move_;       // What a report and a move take under a light load.
   Time oldest_row_ = kNever;  // That no plan has seen.
   Time needs_wait_since_ = kNever;
   Duration took_{};
+  Duration row_age_{};
   Tally tally_;
   Duration late_by_{};    // In the last period.
   int late_periods_ = 0;  // On end, up to now.
