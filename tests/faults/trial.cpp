@@ -326,7 +326,8 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   if (kind == TrialKind::kRelays && random.chance(0.5)) fabric.planner.fill_from_percent = 0;
   if (kind == TrialKind::kClasses) draw_fabric_of_classes(random, fabric);
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
-  if (kind == TrialKind::kOverload) fabric.rehearsal.planning_step = 1us * random.between(10, 60);
+  // A unit of the planner's work is charged as three steps.
+  if (kind == TrialKind::kOverload) fabric.rehearsal.planning_step = 1000ns * random.between(10, 60) / 3;
   if (kind == TrialKind::kOnlyStalls)
     fabric.control.lease = 4 * fabric.control.quiet_after;  // As by default.
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
