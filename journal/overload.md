@@ -1,5 +1,7 @@
 # When demand changes faster than the leader can plan
 
+[Rations at the hosts](rations.md) have since met the aim. This is what came before them.
+
 ## The problem
 
 On six busy cores, 0.6.0 met 16% of 204,000 changes a second, and had seven elections. The aim was that at twice its limit, a leader has no election, and keeps 80% of its peak rate of useful circuits.

@@ -102,3 +102,24 @@ A running count of drafted changes saved 33, and inlining `Board::wake` 20, so t
 - Duplex links and cablings do not use the placer.
 - At 16,384 ToRs, `drift` has no bursts, and its p99 is unchanged. The advisers' accounts cost over a microsecond a need.
 - A need that fits only on a slow spine goes there. A swap could often avoid that.
+
+## With honest charges
+
+These are p99s in ms, by the fast engine and on one seed, with parts switched off one at a time.
+
+| | As it is | No placer | No swap in the placer | No swap in the front |
+|---|---|---|---|---|
+| `drift`, 4,096 ToRs | 11.5 | | | 11.5 |
+| `squeeze` | 15.0 | 17.3 | 25.1 | 15.0 |
+| `shift` | 16.8 | 17.9 | | |
+| Two-way `squeeze`, duplex | 17.9 | | | 26.0 |
+| 15 of 16 ports busy, 6 shifting | 42.4 | 43.8 | 52.3 | 43.0 |
+| The same at 1,024 ToRs | 20.2 | 19.5 | | |
+
+So the loss where ports are tight came from the front's cheap units, and is gone once both are charged what they cost. Neither is quick there.
+
+The extra drops were real: on five traces at 1.35 times `squeeze`, 0, 8, 11, 12 and 59% more, with or without the placer's swaps. It takes needs in the order of their rows, which matters where the other paths are full.
+It now stays out while those are 90% full. It does work beside a drain that has finished, which includes absent racks.
+
+**Fit and swap still exist twice.** Neither swap can simply go, as the table shows, and beside 880,000 brief needs a second the front's is worth a fifth of the needs met. The placer could take over only with duplex links, fibres, guesses, over 64 spines and a table that lasts between bursts. That was not attempted.
+The backlog stays too, as it bounds the front's queue while no [ration](rations.md) may be given.

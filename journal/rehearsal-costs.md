@@ -118,3 +118,32 @@ At 16,384 ToRs with `buffer_mib = 512`, the fast engine gives p99s of 19.6, 38.2
 
 **What failed.** Charging the planner's intake by the row is nearer the truth, and gave 16.7 on `squeeze`. But it reached `Pace` as part of a plan's time, which live it does not. `Pace` cannot shed intake, so under overload it cut plans to their least, and served 13% of the heavy pairs where the test asks for 75.
 So rows and their peaks are charged by the circuit, and traffic with many rows but few moves is still too cheap. Charging them apart needs a second figure in `Plan`.
+
+## Charging what planning costs
+
+Rehearsals now have the last two rows of the charges above. The planner's 140 ns a circuit was dropped, as it left `drift` at half of its cost. A unit of the board's work is about 205 instructions, and took 60 to 100 ns in live leaders, so it is now charged as three steps of 20 ns.
+The placer counts more of what it does, and is charged one and a half. A row costs a replica 300 ns and not 150, since the leader's queue was the largest gap in the live hops.
+
+p99 in ms, by the fast engine on 1.5 s of one seed. Live figures at 4,096 ToRs are medians from a quiet machine, on other seeds. Those at 1,024 are from the older table above.
+
+| | ToRs | Live | Before | After | Error |
+|---|---|---|---|---|---|
+| `drift` | 4,096 | 12.4 | 11.3 | 11.5 | -7% |
+| `squeeze` | | 17.3 | 13.7 | 15.0 | -14% |
+| `shift` | | 18.2 | 13.6 | 16.8 | -8% |
+| `drift` | 1,024 | 12.1 | 11.3 | 11.3 | -7% |
+| `squeeze` | | 14.5 | 13.1 | 13.1 | -9% |
+| `shift` | | 16.1 | 12.5 | 12.8 | **-21%** |
+
+On a busy machine, the newer program took 14.8, 15.9 and 18.6 ms for that last cell. Its queue at the leader had a p99 of 2 to 3 ms against 0.6 rehearsed, and its commit a p50 of 1.1 to 1.6 against 0.8.
+Neither grows with the fabric as a cost of rows or circuits would. Charging them so would overstate 4,096 ToRs, so the miss stays. The charges were chosen with all six cells in view.
+
+To fit them again, run a shape live on a quiet machine and in rehearsal, and compare `retarget_hops` in the two summaries:
+
+| Hop | Set by |
+|---|---|
+| `queue` | `demand_row_ns`, and the planner's charges |
+| `plan` | `kCostOfPlacersWork` in bursts, and else `kCostOfBoardsWork` |
+| `prepare`, `command` | The shares in `circuit_costs.h` |
+
+The limits for a unit in `test_planner_cost.py`, and any test that sets `planning_step_ns`, scale with the planner's charges. A leader's messages to the collectors are free, so that a replay keeps the times of a run that had a ration.
