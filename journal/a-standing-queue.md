@@ -31,3 +31,8 @@ These are the ms until a need was planned, by `queue_bench` on 1.5 s of `squeeze
 
 At full speed the trace brings 570,000 needs a second, and the thread could not store and review their rows in that time, however they were cut. Reviewing took 19% of its samples, the front 16%, peaks 20%, and storing rows 12%.
 `Pace` then left the advisers almost nothing: booking had 0.3%. So a need that the front could neither fit nor swap waited until it ended. With nothing booked, the placer also read nearly every row again each time that it began, for 10%.
+
+## Live, afterwards
+
+With `--control-only` on machines that ran nothing else, 1.6 s of `squeeze` brings about 860,000 needs. Five runs on two machines left 16, 553, 7,512, 10,898 and 16,508 of them unmet, with medians of 23 to 36 ms.
+Four runs on two other machines, each reported as starved, left 37,000 to 228,000. **So this is better, and not cured.** The planner's thread and [the leader's loop](the-leaders-loop.md#what-stands-in-the-way) are both at their limits.

@@ -2,6 +2,49 @@
 
 The newest table comes first.
 
+## At `d5870680`, on a busy machine
+
+The job and the method are those of the next table, with one trace of 2 s for each column, from seed 4741. **The machine was busy:** a virtual one of 32 Xeon cores, at a load average of 19 to 22, beside compilers and live tests.
+So waiting for a core is much of every tail, and the p99s are not the product's. [The leader's loop](the-leaders-loop.md#a-burst-traced) has a burst traced on quiet machines, where they were about 12.1, 18.3 and 16.4 ms.
+
+| | `drift`: single needs | `shift`: 6 bursts of 24,500 | `squeeze`: 6 bursts of 9,000 |
+|---|---|---|---|
+| **1. Retarget time, ms** | | | |
+| The limit, with hops of 0.01 and a sync of 0.2 | 10.3 | 11.2 for a whole burst | 10.8 for a whole burst |
+| p50 / p99 / the slowest. Every need was met | 11.63 / 20.88 / 32.3 | 17.56 / 32.73 / 33.6 | 12.71 / 23.60 / 41.1 |
+| **2. Phases: half / 90% / last, ms** | Over all needs | Medians over the bursts | Likewise |
+| Planned: needs | 1.1 / 2.9 / 20.6 | 3.1 / 8.2 / 10.6 | 2.9 / 4.9 / 17.0 |
+| Lit: needs | 11.6 / 14.1 / 32.3 | 17.3 / 22.4 / 26.7 | 15.7 / 19.0 / 29.3 |
+| Lit: hosts | | 24.9 / 26.7 / 26.7 | 23.4 / 29.3 / 29.3 |
+| Lit: switches | | 24.5 / 26.7 / 26.7 | 22.9 / 28.0 / 29.3 |
+| The long tail of needs | 18.2 | 3.0 | 10.6 |
+| *Hops: typical / for a need at p99* | | | |
+| `meter` | 0.07 / 1.58 | 0.26 / 0.31 | 0.10 / 0.93 |
+| `report` | 0.10 / 3.75 | 0.32 / 0.27 | 0.20 / 1.23 |
+| `queue` | 0.32 / 1.66 | 1.73 / 14.56 | 0.36 / 4.07 |
+| `plan` | 0.17 / 1.51 | 0.41 / 1.07 | 0.19 / 1.06 |
+| `prepare` | 0.26 / 0.30 | 0.81 / 0 | 0.27 / 0.06 |
+| Or `commit` | 0.60 / 0.12 | 1.69 / 1.67 | 0.80 / 2.47 |
+| And `command` | 0.45 / 0.58 | 0.90 / 1.96 | 0.26 / 0.53 |
+| `release` | 0 / 0.06 | 0.05 / 0.56 | 0.01 / 2.39 |
+| `dark` | 10.04 / 10.30 | 10.05 / 11.26 | 10.04 / 10.13 |
+| `confirm` | 0.12 / 0.71 | 0.31 / 0.83 | 0.17 / 0.41 |
+| **3. Computing / sending / on disk / waiting, %, under `perf`** | Throughout | Until 90% is lit | Likewise |
+| The leader's loop | 37 / 22 / 0 / 41 (core 32, input 10) | 31 / 10 / 0 / 59 (input 33, core 24) | 51 / 17 / 1 / 31 (core 20, input 8) |
+| Its planner, whose spinning counts as computing | 58 / 1 / 0 / 42 (loop 27, core 14) | 45 / 2 / 0 / 53 (loop 42, core 11) | 83 / 2 / 0 / 15 (core 12, loop 4) |
+| A host's agent | 20 / 4 / 0 / 76 (timer 37, core 28, input 11) | 19 / 1 / 0 / 80 (core 37, input 31, timer 11) | 28 / 5 / 0 / 67 (core 34, timer 32) |
+| A follower's loop | 17 / 2 / 0 / 81 (input 64, core 16) | 17 / 2 / 0 / 81 (input 59, core 15) | 33 / 2 / 0 / 65 (input 40, core 19) |
+| A replica's log | 3 / 1 / 25 / 72 (loop 46, core 26) | 1 / 0 / 7 / 92 (loop 83, core 9) | 2 / 1 / 28 / 69 (loop 37, core 32) |
+| A switch | 11 / 2 / 0 / 87 (timer 44, input 26, core 16) | 11 / 2 / 0 / 87 (input 48, core 26, timer 13) | 20 / 3 / 0 / 77 (timer 46, core 23) |
+| **4. Why the last were last** | The slowest 1%, against all | A burst's last 10%, against the rest | Likewise |
+| Waiting for others: mean ms until planned | 9.5 against 1.6 | 9.4 against 5.6 | 5.1 against 3.5; 17.6 for the very last |
+| More work: % of needs that evict | 2 against 1 | 81 against 38 | 89 against 47 |
+| More work: the last host's needs, over the mean | | 1.01 | 0.94 |
+| A slower machine | Not examined | No host or switch was last in over 2 bursts | In over 3 |
+| A fault | None, and no leader changed | Likewise | Likewise |
+
+The runs under `perf` were disturbed more: their p99s were 35 ms, never, and 66, with 0, 1,941 and 50 needs unmet. The table was not made again after the changes to the leader's loop.
+
 ## At `a39674ff`, against `a6789b72`
 
 The job is to keep circuits pointed at traffic, at 4,096 ToRs and 64 spines. It ran on one virtual machine of 32 AMD EPYC cores that ran nothing else, so processes stand for machines, and the ToRs and optics are emulated.
