@@ -14,7 +14,7 @@
 The switch tells the leader in its status, and the planner then uses that spine last, as it does one that keeps stalling.
 
 **Costs and limits.** One slow device in sixteen puts its whole spine last, though three quarters of that spine's links avoid it. A device that is slow for only some moves is not named, though its metric shows the median.
-Plans still go by the fabric file's time, not by the measured one. A server that only samples its state counts as slow unless the fabric file allows for that.
+Plans have since learned to [go by the measured time](slow-optics.md#which-optics-are-slow). A server that only samples its state counts as slow unless the fabric file allows for that.
 Whether bursts at full size over gNMI ever give eight slow moves in a row has not been run.
 
 **Tests.** `tests/switch/move_timer_test.cpp`, and `test_a_slow_device_is_named_used_last_and_can_be_replaced`, which follows the manual's steps but for the restart.
