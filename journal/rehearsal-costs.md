@@ -147,3 +147,5 @@ To fit them again, run a shape live on a quiet machine and in rehearsal, and com
 | `prepare`, `command` | The shares in `circuit_costs.h` |
 
 The limits for a unit in `test_planner_cost.py`, and any test that sets `planning_step_ns`, scale with the planner's charges. A leader's messages to the collectors are free, so that a replay keeps the times of a run that had a ration.
+
+The charges also show in `bench/search`. Seed 770029, with optics of 1 ms and a flap every 16 ms, drops 14% in place of 7%, as the older program does when it is charged as much. Against that program so charged, 59 of 60 other seeds dropped within 0.4 points. The other was 770047, which waves had made worse.
