@@ -11,12 +11,13 @@ int ports_in_wave(const Board& board, TorId src) {
 // The second wave is a dark time late, which traffic that moves on within a few of them cannot make up for.
 bool keeps_circuits_long(const Board& board, TorId src) {
   constexpr int kFlightsToRepay = 8;
-  bool has_old = false;
-  for_each_spine(board.draft().lit(src) & board.working(src), [&](Spine spine) {
+  const SpineSet lit = board.draft().lit(src) & board.working(src);
+  int old = 0;
+  for_each_spine(lit, [&](Spine spine) {
     const CrossConnect circuit{spine, src, board.ports().peer(sender(src), spine)};
-    has_old |= board.draft().age(board.reviewed_at(), circuit) >= kFlightsToRepay * board.flight_time();
+    old += board.draft().age(board.reviewed_at(), circuit) >= kFlightsToRepay * board.flight_time() ? 1 : 0;
   });
-  return has_old;
+  return 2 * old > count(lit);
 }
 
 }  // namespace

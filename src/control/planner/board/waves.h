@@ -8,7 +8,7 @@ namespace heliostat::planning {
 
 // A sender's idle circuits relay its traffic until new ones take their ports. Where its other paths could not
 // bridge the dark time without them, half of its ports move first, and the rest once those carry traffic.
-// That is only for a sender that has had some circuit for a while, and so not for the steps of a collective.
+// That is only for a sender that has had most circuits for a while, and so not for the steps of a collective.
 // The placer and the front leave such a sender's needs to the auction. See journal/waves.md.
 //
 // `dark` is the sender's traffic for named pairs beyond their lit circuits.
