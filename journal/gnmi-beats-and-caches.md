@@ -66,3 +66,35 @@ These runs had huge pages, which were then taken out, and came before [slow devi
   A `shift` has 24,500 moves, so nearly a core-second, or over 30 ms of the whole machine. Only fewer entries would help much, and blocking one cross-connect in two would save about a fifth.
 - **The leader adds to a late burst.** A device that is 20 ms late counts as silent, and its moves are made again elsewhere: 1.04 to 1.14 moves a need on `shift`, and 1.38 with TLS.
   With `stuck_after_ms = 100`, the same trace took 58.6 ms and 1.02 moves, against 67.1 and 1.14. The agent cannot yet tell its own backlog from a device's.
+
+## A second look, on other processors
+
+The targets are still missed, and nothing here went into the product. These runs were on 32 Intel Xeon virtual cores, at raised priority, **beside other work with a load of 40 to 250**. So processor time and medians count, and p99 hardly does.
+Each is one run of seed 1, by the run's own score.
+
+The same code costs far less there: 5.3 cores of agents and 3.5 of devices on `drift`, against 8.5 and 6.8, with the busiest agent about half full. So the beat might cost more time than it saves.
+
+| `drift`, `--control-only` | Dark step p50, ms | Whole p50; p99 | Cores of agents; devices |
+|---|---|---|---|
+| As it is, three runs | 12.2, 12.5, 12.2 | 14.2, 15.5, 14.2; 31, 44, 94 | 5.2 to 5.5; 3.4 to 3.6 |
+| No beat, two runs | 12.2, 12.4 | 16.0, 15.2; 24, 28 | 6.9, 5.4; 5.3, 3.7 |
+| [A beat only while the agent uses over half a core](paths/next-devices-beat-by-load.patch), two runs | 12.2, 12.4 | 16.4, 15.1; 34, 37 | 6.3, 5.9; 4.8, 3.9 |
+| That, and devices never hold back news of dark ports | 12.5 | 18.4; 108 | 6.2; 4.6 |
+| No prepares, so no Set that only unblocks | 12.0 | 14.3; 21 | 5.1; 3.4 |
+
+- **Neither the beat nor prepares are what stands in the way of the median.** Without the beat, the dark step is as long, for up to three more cores. I had expected prepares to be a third of the entries' cost, and they are 2% of the processor time.
+  The lower p99s without either are within this machine's noise, and need a quiet one.
+- **The profile is still flat.** Of the whole run's time, the kernel has 30% and libnghttp2, protobuf and the JSON parser 7% together. No function of the driver or the device has 1%.
+- **A burst is bound by each agent's one thread.** On `shift` the agents took 2.1 to 2.4 cores, which over about ten bursts is some 45 ms for each agent and burst, against a target of 33 ms for the whole retarget.
+  The dark step's p99 was 39 to 43 ms with prepares or without, and the whole 62 to 72. An agent would have to drive its devices from several threads, on cores that this machine does not have, or halve its work for each entry. Neither was tried.
+
+`run --gnmi --tcp` now uses TLS to the devices, so that no patch is needed to time it. It has not been timed at full size.
+
+## A quarter of the devices lose power
+
+64 of 256 devices were killed together at 1.5 s, and started at 2.5 s, under two-way `drift` at its full pace with emulated traffic. One run each, on that loaded machine.
+
+| ToRs | Dark-link packets | Bytes dropped, all as `switch_down` | Circuits lit before; during; a second after | Needs never met |
+|---|---|---|---|---|
+| 512, for 9 s | 0 | 0.002% | 3,015; 2,509; 3,097 | 0.4% |
+| 4,096, for 4 s | 0 | 0.009% | 28,002; 20,278; 26,980 | 2.2% |

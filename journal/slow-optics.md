@@ -49,10 +49,12 @@ Capacity in percent of the fixed wiring's, on the fresh seed 4409:
 |---|---|---|---|
 | `drift` | 100 | 100 | 100 |
 | `squeeze` | 100 | 100 | 100 |
+| `shift` | 101 | 101 | 101 |
+| Two-way `drift`, on two stages of duplex devices that take one command at a time | 101 | 101 | 101 |
 | `drift` ×2, whose hot spots last 12 moves | 101 | | |
 | The same, with a load that rises over 2 s | 113 | | |
 
-The gain of the third row is small because the trace starts at full load on the random wiring, before any pair has proved itself.
+The gain on `drift` ×2 is small because the trace starts at full load on the random wiring, before any pair has proved itself.
 
 These dropped under 1 in 10,000 at 98%: `training`, `fanout`, `flap`, `overload` and `uniform`, at 50 ms and 5 s; `drift` and `shift` by the full engine, at those times, and with `squeeze` at 75, 110 and 1,000 ms;
 and on seed 7, two-way `shift` on duplex devices and two-way `drift` on two stages of them, one command at a time, at 50, 200 and 5,000 ms. `shift` has the least room, at 0.7 to 0.95.
@@ -61,6 +63,7 @@ Live, with 64 ToRs on duplex gNMI devices of 200 ms, `drift` at 1.9 dropped 0.23
 ## Costs
 
 - **`drift` at 50 ms carried 114% before, and 100 now** (seeds 1 and 4409). Its hot spots last six moves, and the old policy served them all at once. That same haste is what loses on `shift`, and the planner cannot tell the two apart until one has ended.
+- **`greedy` now wins where needs last two to four moves.** `bench/search/search.py --first 770007` drops 21.1% against its 18.2, and on seed 770009 a collective ends 15% later. Both have moves of 125 ms, and passed before. The search was not run widely.
 - Short hot spots get no circuits, so retarget time means little on such a fabric.
 - A silent fabric lights every port, which [was refused for quick optics](fillers.md#resting-on-fillers). Tests that only wanted a slow move now turn relays off.
 
