@@ -55,6 +55,7 @@ Capacity in percent of the fixed wiring's, on the fresh seed 4409:
 | The same, with a load that rises over 2 s | 113 | | |
 
 The gain on `drift` ×2 is small because the trace starts at full load on the random wiring, before any pair has proved itself.
+For the same reason it can be nil. One second of `drift` ×200 at 64 ToRs, with moves of 5 s, dropped 1.02 at the plain trace's capacity, though its hot spots last 12 moves. With moves of 1 s it dropped 0.04 at 102%, and 1.35 at 108%.
 
 These dropped under 1 in 10,000 at 98%: `training`, `fanout`, `flap`, `overload` and `uniform`, at 50 ms and 5 s; `drift` and `shift` by the full engine, at those times, and with `squeeze` at 75, 110 and 1,000 ms;
 and on seed 7, two-way `shift` on duplex devices and two-way `drift` on two stages of them, one command at a time, at 50, 200 and 5,000 ms. `shift` has the least room, at 0.7 to 0.95.
