@@ -83,6 +83,35 @@ TEST_F(SlowJudge, ItsPermitIsVoidAfterAFault) {
   }
 }
 
+// Bug 4921. The pair's new circuit breaks after any number of turns, and the drained one is all that it has.
+TEST(SlowJudgeOfADrain, DoesNotCountOnACircuitThatHasBrokenSince) {
+  Fabric fabric = without_fillers(fabric_of(8, 2));
+  fabric.statics.spines = 0;
+  fabric.rotors.spines = 2;
+  for (const bool port_fails : {true, false}) {
+    for (int turns = 0;; ++turns) {
+      ASSERT_LT(turns, 500) << "The drain never ends.";
+      std::vector<std::move_only_function<void()>> jobs;
+      Rig rig(fabric, {{0, 0, 1}},
+              {.from_tors = 0, .run_elsewhere = [&](auto job) { jobs.push_back(std::move(job)); }});
+      const auto run = [&](int times) {
+        for (; times > 0; --times, rig.run(1ms)) {
+          for (auto& job : std::exchange(jobs, {})) job();
+        }
+      };
+      rig.demand(0, 1, gbps(190));
+      rig.run(50ms);
+      rig.drain({{{rig.spine(0), TorId(0)}}});
+      run(turns);
+      if (!rig.has({0, 0, 1})) break;
+      rig.planner().observe(port_fails ? Observation(seen::FailedPort{rig.spine(1), {TorId(0)}, true})
+                                       : Observation(seen::Unreached{rig.spine(1), {TorId(0)}}));
+      run(200);
+      EXPECT_TRUE(rig.has({0, 0, 1})) << "After " << turns << " turns, with port_fails = " << port_fails;
+    }
+  }
+}
+
 TEST_F(SlowJudge, ItsPermitIsOfNoUseOnceTheRequestIsUndone) {
   rig_.pin({{0, 0, 3}});
   start_judge();

@@ -22,7 +22,7 @@ void Reconciler::set_demand(Time now, std::span<const RowView> rows) {
 }
 
 void Reconciler::observe(Observation& observation) {
-  std::visit([this](auto& each) { take(each); }, observation);
+  std::visit([this](auto& each) { this->take(each); }, observation);
 }
 
 void Reconciler::take(const seen::Expected& news) {
@@ -98,10 +98,20 @@ void Reconciler::take(const seen::FailedPort& news) {
   if (!steered(news.spine)) return;
   board_.set_failed({side, index_of(news.spine)}, news.failed);
   faults_.note_change(index_of(news.spine));
+  note_port_change(news.spine);
 }
 
 void Reconciler::take(seen::Unreached& news) {
-  if (steered(news.spine)) faults_.set_unreached(index_of(news.spine), std::move(news.tors));
+  if (!steered(news.spine)) return;
+  faults_.set_unreached(index_of(news.spine), std::move(news.tors));
+  note_port_change(news.spine);
+}
+
+// A permit may have counted on a circuit there, or on its being dead.
+void Reconciler::note_port_change(SpineId spine) {
+  if (spine == restart_.spine()) return;
+  ++port_changes_;
+  permits_.receive({});
 }
 
 void Reconciler::take(const seen::ForeignStage& news) {
@@ -224,8 +234,8 @@ void Reconciler::set_role(Role role) {
 
 Verdict::Basis Reconciler::basis() const {
   const Conditions& conditions = board_.conditions();
-  return {board_.parts().changes(), conditions.down,  conditions.tors_unheard, conditions.tors_gone,
-          claims_->drains,          claims_->restart, claims_->let_go};
+  return {board_.parts().changes(), port_changes_,   conditions.down,  conditions.tors_unheard,
+          conditions.tors_gone,     claims_->drains, claims_->restart, claims_->let_go};
 }
 
 void Reconciler::follow(Verdict verdict) {
@@ -264,6 +274,7 @@ void Reconciler::take_over(const Reconciler& planners) {
   board_.admit_rows(Board::kAllRows);
   for (const TorId src : board_.rows().ids()) board_.findings().changed.add(src);
   claims_ = planners.claims_;
+  port_changes_ = planners.port_changes_;
   has_planned_ = true;
   peaks_.take_over(planners.peaks_);
   faults_.take_over(planners.faults_);

@@ -13,6 +13,7 @@ struct Verdict {
   // The state of the fabric that it went by. It is void once the planner knows of another.
   struct Basis {
     std::uint64_t faults = 0;
+    std::uint64_t port_changes = 0;
     SpineSet down = 0;
     std::size_t tors_unheard = 0;
     std::size_t tors_gone = 0;
@@ -97,6 +98,7 @@ class Reconciler {
   void take(const seen::TrialsPossible& news) { trials_.enable(news.sees_all_drops); }
   void take(const seen::TrialReport& report) { hear(report, true); }
   void forget_room();
+  void note_port_change(SpineId spine);
   void take_drains(const Claims& before, const Claims& claims);
   [[nodiscard]] Spine index_of(SpineId spine) const { return board_.draft().index_of(spine); }
   [[nodiscard]] bool steered(SpineId spine) const { return index_of(spine) < board_.spines(); }
@@ -122,6 +124,7 @@ class Reconciler {
   bool has_planned_ = false;
   Plan unreturned_;
   std::int64_t items_ = 0;
+  std::uint64_t port_changes_ = 0;  // How often ports have failed, gone out of reach, or come back.
   HeldChanges held_ = std::make_shared<const std::vector<HeldChange>>();
   Time held_due_ = kLongAgo;
   Rests judges_rests_;  // These two are from the last verdict.
