@@ -58,6 +58,16 @@ These are the [earlier rehearsals](slow-switches-and-leaders.md#method), as p99 
 | A need that only slow spines can meet gets a second circuit, until one is lit | 23.9, 22.9, 24.1 | 40, 31, 33 |
 | A slow switch counts as stalled after 3.3 ms, in place of 6.7, but never within two round trips | 21.1, 20.5, 21.4 | 30, 28, 28 |
 
+Live, the same 198 ToRs on 66 hosts ran as processes with gateways, on an otherwise idle virtual machine of 32 AMD EPYC cores. The two programs took turns on three seeds, and differ in other changes too. A cell is p99 in ms.
+
+| | Calm | Four switches stall | The leader and a follower stall |
+|---|---|---|---|
+| `d5870680` | 17.9, 15.7, 16.7 | 26.5, 27.0, 27.7 | 16.8, 16.3, 16.1 |
+| `626af32f` | 16.1, 16.4, **95.8** | 22.1, 22.7, 23.5 | 16.6, 16.3, 16.2 |
+
+So slow switches cost 6 to 7.5 ms over the two good calm runs, and the aim is met. **The third calm run is not explained.** It had a p50 of 13.8 ms, two needs never met and no drops, and its logs were not kept.
+The virtual cores waited 5.2 s for their host during that seed's three runs, but 7.1 s did the older program little harm. A rehearsal of its trace gave a p99 of 15.5 ms.
+
 I had meant to shift a circuit on a prompt spine instead, and did not build it. It darkens a busy pair for a whole dark time to save a new one about as much, and between machines its commit and release cost most of the gain. A second circuit takes only spare ports.
 The quicker verdict became affordable only with the mask.
 
