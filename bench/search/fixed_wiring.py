@@ -130,10 +130,10 @@ def assign_spines(pairs: list[Pair], spines: int) -> list[dict[int, int]]:
 
 
 def schedule(fabric: Fabric, rows: list[Row]) -> str:
-    """Connects every circuit just after time 0, since slow optics would have a step at 0 lit beforehand."""
+    """Connects every circuit at time 0."""
     chosen = Matching(candidates(fabric, rows), fabric.tors, fabric.demand_aware).chosen
     wiring = assign_spines([(circuit.src, circuit.dst) for circuit in chosen], fabric.demand_aware)
     lines: list[object] = [{"version": 1, "staged": True}]
-    lines += ({"at_us": 1, "spine": spine, "connect": list(matching.items())}
+    lines += ({"at_us": 0, "spine": spine, "connect": list(matching.items())}
               for spine, matching in enumerate(wiring, fabric.static + fabric.rotor) if matching)
     return "".join(json.dumps(line) + "\n" for line in lines)

@@ -53,12 +53,21 @@ def test_every_circuit_gets_a_spine_when_all_ports_are_needed():
 
 def test_it_finds_that_lighting_nothing_is_behind_and_keeps_the_evidence(binary, tmp_path):
     done = search(binary, "--policy", "none", "--rivals", "fixed", "--kinds", "warm", "--first", 2,
-                  "--seeds", 1, "--keep", tmp_path)
+                  "--seeds", 1, "--keep", tmp_path, "--set", "demand_aware.reconfiguration_us=10000")
     assert done.returncode == 1, done.stdout + done.stderr
     assert "none is behind fixed in 1" in done.stdout
     summary = json.loads((tmp_path / "2/fixed/summary.json").read_text())
     circuits = (tmp_path / "2/fixed/circuits.csv").read_text().splitlines()[1:]
     assert min(int(row.split(",")[4]) for row in circuits) >= 1000 * summary["setup"]["dark_ms"]
+
+
+def test_on_slow_optics_the_fixed_wiring_starts_lit_as_the_policy_does(binary, tmp_path):
+    """Bug 4942."""
+    search(binary, "--rivals", "fixed", "--kinds", "warm", "--first", 2, "--seeds", 1, "--keep", tmp_path,
+           "--set", "demand_aware.reconfiguration_us=50000")
+    for name in ("adaptive", "fixed"):
+        circuits = (tmp_path / "2" / name / "circuits.csv").read_text().splitlines()[1:]
+        assert min(int(row.split(",")[4]) for row in circuits) <= 0, name
 
 
 def test_a_policy_is_not_behind_itself_and_a_failed_rehearsal_is_no_pass(binary):
