@@ -81,7 +81,7 @@ So a variant is judged here by the hop that it changes.
 | Change, by itself | Gains | Loses | Verdict |
 |---|---|---|---|
 | [Straight to the switch](paths/straight-to-the-switch.patch) | Confirmation takes 2.6 ms for 5.5 at the median, and p50 on `drift` falls by 5 to 9 ms. Gateways carry an eighth of the packets | Release and confirmation take about twice as long at p99. Switches get 13,000 packets a second for 8,500. p99 was higher on all five traces, by 13 to 105 ms | Keep the gateways. With emulation, the runs do not decide |
-| No second copy by another gateway | Confirmation is 0.6 ms sooner at the median. Its p50 was lower on every trace, but so were `report` and `prepare`, which it does not touch | Confirmation's p99 was 28 to 31 ms, against 21 to 32 | **The copy showed no gain here.** It stays for [what it does when gateways stall](../docs/scale.md#processes-that-stall) |
+| No second copy by another gateway | Confirmation is 0.6 ms sooner at the median. Its p50 was lower on every trace, but so were `report` and `prepare`, which it does not touch | Confirmation's p99 was 28 to 31 ms, against 21 to 32 | **The copy showed no gain here.** It stays for [what it does when gateways stall](../docs/internals/measurements.md#processes-that-stall) |
 | A budget of 50,000 for 25,000 | At the median, 0.3 ms of metering and 0.8 of confirmation | Collectors get 40,000 to 44,000 packets a second, and hosts are idle for 34% of their time, not 41% | No gain at p99, so keep 25,000 |
 | A budget of 15,000 | A third fewer packets at collectors and gateways | At the median, 0.6 ms of metering and 1.2 of confirmation | No gain at p99 either |
 | Reports 2.6 ms apart for 0.66 | A third fewer packets at collectors, and 1.0 ms of `report` | 0.6 ms of metering | About even. Its bad run had a change of leader |

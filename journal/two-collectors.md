@@ -58,7 +58,7 @@ Two collectors were paused and woken in turn, for 5 to 60 ms each time. Needs co
 | Stalls, before | 13.5, 13.5, 13.5 | 57.5, 56.3, 55.7 | 68.7, 68.3, 68.1 |
 | Stalls, now | 13.4, 13.5, 13.4 | 15.4, 15.5, 15.4 | 16.6, 22.3, 17.8 |
 
-The cost at full size was rehearsed with 4,096 ToRs on 72 hosts and 6 collectors, on the network of [docs/scale.md](../docs/scale.md#rehearsing-many-machines), with no stall. Each cell is one run, as p50 / p99 in ms.
+The cost at full size was rehearsed with 4,096 ToRs on 72 hosts and 6 collectors, on the network of [docs/scale.md](../docs/internals/measurements.md#rehearsing-many-machines), with no stall. Each cell is one run, as p50 / p99 in ms.
 That model draws each packet's delay afresh, and [flatters copies](two-paths.md#it-is-not). So these show only that the extra bytes do no harm.
 
 | | `drift` | `squeeze` | `shift` |
