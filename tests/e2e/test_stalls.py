@@ -56,6 +56,16 @@ def test_traffic_that_needs_the_stalled_switches_waits_for_them(dropped):
     assert dropped([(at, action, each) for each in stalled for at, action in [(200, "pause"), (800, "resume")]]) == {}
 
 
+@pytest.mark.parametrize("victim", ["switch:12", "switch:30"])
+def test_a_switch_that_stops_as_a_wait_ends_does_not_take_all_that_waited(dropped, victim):
+    """Bug 4922. The others' links close at 1,200 ms, before anyone has noticed the victim's silence."""
+    stalled = [(200, "pause", each) for each in SWITCHES[1::3]]
+    without = dropped(stalled)["switch_down"]
+    lost = dropped([*stalled, (1100, "pause", victim), (1450, "kill", victim)])["switch_down"]
+    link_ms = (lost - without) * GBPS / len(HOSTS) / 100
+    assert link_ms < 800
+
+
 def test_a_host_that_is_cut_off_loses_all_that_it_sends_and_is_sent(dropped):
     lost = dropped([(200, "isolate", "tor:16"), (800, "heal", "tor:16")])
     assert lost["buffer_overflow"] > 300

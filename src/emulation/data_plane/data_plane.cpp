@@ -77,7 +77,12 @@ struct DataPlane::Parts {
       // By a relay, a byte takes two links.
       return reporter.stream_rate(tor) * 2 > left.rotor + left.statics + left.packet;
     };
-    if (holds) held_until = now;
+    if (holds) {
+      held_until = now;
+      // What dates from a stall of this host's own goes at once, or repeated stalls would add up.
+      const Time oldest = std::max(ingress.next_end(), ports.last_stall().until);
+      held_back = now - std::clamp(oldest, now - longest_wait_for_stall(site.fabric), now);
+    }
     holds = ports.awaits_links() &&
             (holds || std::ranges::any_of(site.layout.tors_of(site.layout.host_of(first)), may_overflow));
     if (holds || std::exchange(reporter_knows_outages, true)) return;
@@ -167,7 +172,17 @@ struct DataPlane::Parts {
   // With no working path but circuits there is no model, and nothing for it to tell.
   [[nodiscard]] Time known_until(Time now) const {
     if (holds) return now - longest_wait_for_stall(site.fabric);
-    return paths.model_spine() ? rates.known_until(now) : kNever;
+    return std::min(released_until(now), paths.model_spine() ? rates.known_until(now) : kNever);
+  }
+
+  // A spine may have stopped unnoticed as a hold ends, and would take all the held steps with it. So they go
+  // at twice their own pace, and the rest are held again once it is noticed.
+  [[nodiscard]] Time released_until(Time now) const {
+    return now < held_until + held_back ? now - (held_until + held_back - now) : kNever;
+  }
+  [[nodiscard]] Time when_released(Time end) const {
+    const Time caught_up = held_until + held_back;
+    return end < caught_up ? caught_up - ((caught_up - end) / 2) : kLongAgo;
   }
 
   // When the next step can be settled.
@@ -175,7 +190,8 @@ struct DataPlane::Parts {
     const Time end = ingress.next_end();
     if (end == kNever) return kNever;
     if (end <= known_until(now)) return now;
-    return holds ? end + longest_wait_for_stall(site.fabric) : rates.when_known(end);
+    if (holds) return end + longest_wait_for_stall(site.fabric);
+    return std::max(when_released(end), paths.model_spine() ? rates.when_known(end) : kLongAgo);
   }
 
   const Site& site;
@@ -186,6 +202,7 @@ struct DataPlane::Parts {
   bool reporter_knows_outages = false;
   bool holds = false;
   Time held_until = kLongAgo;
+  Duration held_back{};  // The span of the steps that waited then.
   Time review_hold_at = kNever;
   std::uint64_t last_feed = 0;
   ByteTimeline timeline;
