@@ -13,7 +13,7 @@ constexpr Duration kSlowMove = 200ms;
 constexpr Rate kLoadWithRoom = gbps(1400);
 constexpr Rate kLoadThatRelays = gbps(3400);
 
-Fabric slow_fabric() {
+Fabric slow_optics_fabric() {
   Fabric fabric = fabric_of(kSlowTors, kSlowSpines);
   fabric.demand_aware.reconfiguration = kSlowMove;
   return fabric;
@@ -22,7 +22,7 @@ Fabric slow_fabric() {
 // A fabric whose ports are all lit, and whose ToRs each spread so much over the others.
 class SlowOptics : public testing::Test {
  protected:
-  void start(Rate spread, const Fabric& fabric = slow_fabric()) {
+  void start(Rate spread, const Fabric& fabric = slow_optics_fabric()) {
     rig_.emplace(fabric);
     std::vector<DemandRow> rows = rig_->rows();
     for (DemandRow& row : rows) row.remainder = spread;
@@ -77,7 +77,7 @@ TEST_F(SlowOptics, TheTimeToLockCountsAsPartOfAMove) {
 }
 
 TEST_F(SlowOptics, PortsStayDarkWhereTorsDoNotRelay) {
-  Fabric fabric = slow_fabric();
+  Fabric fabric = slow_optics_fabric();
   fabric.data_plane.relay_over_circuits = false;
   start(kLoadThatRelays, fabric);
   EXPECT_EQ(rig_->changes(), 0);
