@@ -149,3 +149,17 @@ To fit them again, run a shape live on a quiet machine and in rehearsal, and com
 The limits for a unit in `test_planner_cost.py`, and any test that sets `planning_step_ns`, scale with the planner's charges. A leader's messages to the collectors are free, so that a replay keeps the times of a run that had a ration.
 
 The charges also show in `bench/search`. Seed 770029, with optics of 1 ms and a flap every 16 ms, drops 14% in place of 7%, as the older program does when it is charged as much. Against that program so charged, 59 of 60 other seeds dropped within 0.4 points. The other was 770047, which waves had made worse.
+
+### Dense notices were flattered
+
+`test_dense_notices_do_not_idle_the_planner` announces training traffic at 2.2 times its load to 4,096 ToRs, and wants 80% of the circuits ready in time. The new charges failed it.
+
+| Program | `planning_step_ns` | `demand_row_ns` | Ready share |
+|---|---|---|---|
+| Before the charges | 20 | Default | 0.81 |
+| | 60 | Default | 0.36 |
+| After | 20, the default | Default | 0.36 |
+| | 7 | Default | 0.80 |
+| | 7 | 150 | 0.85 |
+
+So the code lost nothing, but a real planner is too slow to light that much ahead. The test now sets the last row's costs, which are those that it was written for, and keeps its limit. The manual lists the shortfall.

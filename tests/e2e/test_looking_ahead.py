@@ -176,8 +176,10 @@ def test_nothing_sees_the_future(training, rehearse, tmp_path):
         assert stages("cut", cut_us + 200_000) != stages("whole", cut_us + 200_000)
 
 
-def test_dense_notices_do_not_idle_the_planner(heliostat):
+def test_dense_notices_do_not_idle_the_planner(heliostat, tmp_path):
+    """Bug 381. At these costs the planner just keeps up, so any time that it stands idle shows."""
+    (tmp_path / "f.toml").write_text("tors = 4096\n[rehearsal]\nplanning_step_ns = 7\ndemand_row_ns = 150\n")
     heliostat("trace", "generate", "training", "--tors", 4096, "--seconds", 0.6, "--seed", 9201, "--load", 2.2,
               "--notices", "n.csv", "--out", "t.csv")
-    done = heliostat("rehearse", "--trace", "t.csv", "--notices", "n.csv", "--tors", 4096, "--json", "--out", "r")
+    done = heliostat("rehearse", "--trace", "t.csv", "--notices", "n.csv", "--fabric", "f.toml", "--json", "--out", "r")
     assert json.loads(done.stdout)["score"]["ready_share"] >= 0.8
