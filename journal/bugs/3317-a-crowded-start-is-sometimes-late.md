@@ -1,6 +1,6 @@
 # 3317. On a network that is short of packets, a start sometimes takes over 30 s
 
-**One cause is fixed:** see [the last section](#dials-kept-the-queue-full). The others give the earlier attempts.
+**Three causes are fixed:** [the dial's patience](#dials-kept-the-queue-full), and two that [a count of the packets](#where-the-packets-go) found. One [is open](4963-a-dial-opens-up-to-eight-sockets.md). The other sections give the earlier attempts.
 
 **Found by** `test_crowded_start.py`, in CI. It had passed twice that day on busy cores.
 
@@ -61,4 +61,43 @@ In a jam at 5,000 packets a second, about 3 s had 18,600 segments. 3,500 opened 
 **Left.** With every connection at its slowest, the cluster still sends about 5,300 packets a second, so the test has under a tenth to spare. A process with no connection at all learns nothing of the crowd.
 On a machine at a load of 360, 19 of 30 starts failed before the fix, with stalling leaders, and that was not tried again.
 
-**Test.** `test_crowded_start.py`, with the same limit and load. Without the fix it fails only about one time in four, and there is no test that fails every time. It now prints which processes were late. No second reader has checked the fix.
+**Test.** `test_crowded_start.py`, with the same limit and load. Without the fix it fails only about one time in four, and there is no test that fails every time. It now prints which processes were late.
+
+## Where the packets go
+
+The aim was a start that is reliably ready at 4,500 packets a second. **It was missed:** the least rate went from about 6,000 to about 5,500.
+All runs here were at a load of 70 to 120, up to three at a time. None was on an idle machine.
+
+These are packets a second, both ways, from 3 s of one capture each, 12 s into a start at 5,500. A start that is not ready is in one of the two states.
+
+| Between | Stuck: data | Bare | Jammed: data | Bare | Resent |
+|---|---|---|---|---|---|
+| Gateways and switches | 1,590 | 0 | 505 | 649 | 221 |
+| Replicas and switches | 524 | 149 | 268 | 232 | 73 |
+| Hosts and gateways | 332 | 289 | 272 | 266 | 53 |
+| Hosts and collectors | 376 | 168 | 243 | 321 | 96 |
+| Hosts and replicas | 73 | 341 | 29 | 305 | 3 |
+| Replicas | 261 | 101 | 134 | 84 | 14 |
+| Collectors and replicas | 248 | 0 | 82 | 102 | 33 |
+| `cluster wait` and all | 68 | 34 | 90 | 107 | 32 |
+| All | 3,471 | 1,080 | 1,624 | 2,065 | 523 |
+| Packets queued | 320 | | 3,240 | | |
+
+Bare packets include keep-alives. By arithmetic, those and their answers are about 300, nearly all between hosts and standby replicas. Dials add 32 and 89.
+
+**Stuck, `cluster wait` waits only for the 20 hosts.** A host is ready once no spine is silent to it or lists a quiet host. A round trip is 165 ms, and by the code a heartbeat can wait that long on each side of a gateway, against `quiet_after_ms` of 250 ([4962](4962-a-heartbeat-waited-a-round-trip-twice.md)).
+**The wrong guess was that only packets count.** Links that come and go repeat their news at every heartbeat. That is 33 MB a second, against 5 in a ready cluster, and the test's network charges as much for it as for 1,100 packets.
+
+**Jammed, a quarter of the packets are needless copies and their acknowledgements** ([4961](4961-a-jam-sent-every-packet-twice.md)).
+
+| Packets a second | Before | Only 4961 | 4961 and 4962 |
+|---|---|---|---|
+| 6,000 | 5 of 5 ready, in 9.4 to 18.4 s, median 10.4 | 5 of 5, in 9.4 to 11.5 s | 15 of 15, in 7.6 to 16.5 s, median 9.2 |
+| 5,500 | 0 of 5, two of them given only 20 s | 0 of 1, in 20 s | 13 of 14, in 11.2 to 21.4 s. The other's dials all timed out |
+| 5,000 | | | 4 of 4, but in 24 to 40 s, as a client that is held up waits longer |
+| 4,500 | | | 0 of 2, in 20 s |
+
+**The dial's patience, read by a second model.** It does what it says, but only in part. A client's connections never take turns, so it never learns of a crowd. Nor does a process with no connection.
+And a longer dial opens more sockets ([4963](4963-a-dial-opens-up-to-eight-sockets.md)).
+
+**What stands in the way of 4,500.** With one socket for each dial as well, two starts did not jam, but were stuck, with 37 to 39 MB a second. So links' repeats would have to [back off](../a-thousand-processes.md#what-stands-in-the-way) too.

@@ -1,6 +1,10 @@
 #include "runtime/net/crowding.h"
 
-#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include "live/live_fixture.h"
+#include "runtime/net/link_rules.h"
 
 namespace heliostat {
 namespace {
@@ -36,6 +40,37 @@ TEST_F(CrowdingTest, NeitherStallsNorDistanceSlowAConnection) {
   dialler_.note_trip(now_, 80ms, {85ms, 80ms});
   dialler_.note_unanswered(now_, {40ms, 100us});
   EXPECT_FALSE(dialler_.active(now_));
+}
+
+using CrowdedClusterTest = NetworkTest;
+
+TEST_F(CrowdedClusterTest, LongTripsHoldAHeartbeatOnOnlyOneSideOfAGateway) {
+  constexpr Duration kTrip = 165ms;
+  const Time now{100s};
+  cluster_.packet_budget = 25'000;
+  Crowding::Network network;
+  Crowding host(network, crowding_limits(cluster_, Role::kTor, Role::kGateway), true);
+  host.note_trip(now, kTrip, {kTrip, 1ms});
+  host.wrote(now);
+  ASSERT_TRUE(host.active(now));
+  EXPECT_LT(host.due(now) + kTrip, now + cluster_.site->fabric.control.quiet_after);
+}
+
+TEST(PatientResending, OutlastsRoundTripsOfOverASecond) {
+  const Descriptor tcp(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const auto longest_wait_ms = [&] {
+    constexpr int kTcpRtoMaxMs = 44;
+    int value = 0;
+    socklen_t size = sizeof value;
+    return getsockopt(tcp.get(), IPPROTO_TCP, kTcpRtoMaxMs, &value, &size) == 0 ? value : 0;
+  };
+  if (longest_wait_ms() == 0) GTEST_SKIP() << "needs Linux 6.15";
+  tune_tcp(tcp.get());
+  resend_soon(tcp.get());
+  resend_patiently(tcp.get());
+  EXPECT_GT(longest_wait_ms(), 2000);
+  resend_soon(tcp.get());
+  EXPECT_EQ(longest_wait_ms(), 1000);
 }
 
 }  // namespace

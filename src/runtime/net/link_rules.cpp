@@ -105,8 +105,9 @@ Crowding::Limits crowding_limits(const Cluster& cluster, Role one, Role other) {
   // A host's reports reach the leader through its collector too.
   if (joins(Role::kTor) && joins(Role::kController)) return {4 * heartbeat, turn};
   // A heartbeat may wait on both sides of a gateway, and a silence of four is a failure. Switches get most of
-  // that, as they have most of the connections.
-  return {joins(Role::kSwitch) ? heartbeat * 9 / 4 : heartbeat, turn};
+  // that, as they have most of the connections. What is left does not let a host wait for a round trip too.
+  if (joins(Role::kSwitch)) return {heartbeat * 9 / 4, turn};
+  return {heartbeat};
 }
 
 }  // namespace heliostat

@@ -53,6 +53,12 @@ void resend_soon(int socket, Duration least_wait) {
 void resend_patiently(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0);
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 200'000);  // The most that the kernel takes.
+  // Once a round trip outlasts the longest wait, every packet is sent twice, and the copies keep the queue
+  // full. A connection that is given up after a set time needs no shorter bound than that.
+  int give_up_ms = 0;
+  socklen_t size = sizeof give_up_ms;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &give_up_ms, &size) == 0 && give_up_ms > 0)
+    set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, give_up_ms);
 }
 
 TcpState tcp_state(int socket) {
