@@ -182,7 +182,7 @@ struct DataPlane::Parts {
   }
   [[nodiscard]] Time when_released(Time end) const {
     const Time caught_up = held_until + held_back;
-    return end < caught_up ? caught_up - ((caught_up - end) / 2) : kLongAgo;
+    return end < caught_up ? caught_up - ((caught_up - end) / 2) : caught_up;
   }
 
   // When the next step can be settled.
