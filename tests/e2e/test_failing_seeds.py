@@ -27,3 +27,13 @@ def test_a_cluster_settles_within_a_second_of_its_last_fault(binary, seed):
 def test_forced_changes_of_one_schedule_leave_each_other_their_fibres(binary):
     """Bug 4182."""
     run_seed(binary, 3951)
+
+
+def test_a_trial_awaits_traffic_no_longer_than_its_peaks_last(binary):
+    """Bug 4863."""
+    run_seed(binary, 4999)
+
+
+def test_a_host_that_is_catching_up_sleeps_until_its_next_step(binary):
+    """Bug 4862."""
+    run_seed(binary, 2085)

@@ -10,7 +10,7 @@ constexpr int kWindowsUnasked = 4;     // After which a rest, or a pass, is forg
 constexpr int kWindowsToForgive = 16;  // A failure.
 // If the fabric stays as busy for so long without a pair, others have taken its place.
 constexpr int kWindowsToMoveOn = 3;
-// By then a pause has outlasted its peak, and a queue that still grows is not the trial's doing.
+// By then a queue that still grows is not the trial's doing.
 constexpr Duration kLongestTrial = DemandPeaks::kSpan;
 
 // A drop takes several frames to happen, and a few reports to be heard of.
@@ -190,7 +190,9 @@ void Trials::count_quiet(Duration time, const TrialNews& news, bool weighs_traff
       if (!needs_own || !has_paused(circuit.pair())) rest.loaded += time;
     }
     const bool has_moved_on = !is_wary() && rest.busy >= kWindowsToMoveOn * window_;
-    const bool loaded = rest.loaded >= least_loaded || has_moved_on;
+    // The peaks from before the rest are forgotten by then, so their return is no longer awaited.
+    const bool has_outlasted_peaks = now_ >= rest.since + window_ + peaks_.span();
+    const bool loaded = rest.loaded >= least_loaded || has_moved_on || has_outlasted_peaks;
     // A pause empties the queues, and hides their growth until it has left the window. So they have stopped
     // growing only after a whole window with no pause.
     if (queues_grow) rest.growing += time;
