@@ -20,7 +20,7 @@ class ClusterRestart : public Command {
              cluster_.token_option(),
              {"--timeout-s",
               &timeout_s_,
-              "How long to wait for each: by default 60 to be ready, and 10 for a switch's traffic to move",
+              "How long to wait for each to be ready, or for a switch's traffic to move: 60 by default",
               false,
               {},
               {{1, 86400}}},
@@ -50,7 +50,7 @@ class ClusterRestart : public Command {
     if (std::error_code ignored; exists(cluster.folder / kLauncherFileName, ignored))
       std::ignore = offer_live_page(cluster);
     RestartPatience waits{.ready = timeout_s_.value_or(60) * 1s};
-    if (!force_) waits.room = timeout_s_.value_or(10) * 1s;
+    if (!force_) waits.room = waits.ready;
     const SettingClash clash = HELIO_TRY(find_setting_clash(cluster, serving));
     if (const Result<> safe = check_edit(cluster, nodes, clash); !safe)
       return failed("nothing was restarted: {}", safe.error().message);
