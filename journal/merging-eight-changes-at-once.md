@@ -56,3 +56,32 @@ The first whole run took 28 minutes on a shared machine, with a nearly empty cac
 
 One thing was left untraced. A model that tested the table of claims ran a recorded load on duplex links twice, and both times saw a job listed on a part that was being drained, against none of three runs before the change.
 In the record that it read, the job had moved before the drain was `done`. The older program lists such a job briefly too, so that check may be too strict. [It was](table-of-claims.md#a-job-listed-on-a-drained-part).
+
+## The third time
+
+Growth, rations, slow optics, waves, the judge's thread and the wait for stalled processes met here. The whole CI ran four times, one of them cut short.
+
+| Failure | Cause | Found by |
+|---|---|---|
+| Recursive halving lost a quarter of its circuits | Waves: bug 4761 | The offline tests, run once on the merged code |
+| Five tests had vanished | A new file took an old one's name: [4941](bugs/4941-a-new-file-of-tests-replaced-an-old-one.md) | A model that read every changed test. No run could have shown it |
+| Two helpers of one name | Units of 20 files put them together, and units of ten did not | The first whole run |
+| Dense notices were seldom ready | [The honest charges](rehearsal-costs.md#dense-notices-were-flattered) | The first. Its file counts as live, so the offline passes had left it out |
+| A slow refusal of a password stopped a circuit | Probably a load of 140 from other work. It passed in the later runs, and was not traced | The first |
+| Seeds 2085 and 4999 | [4862](bugs/4862-a-host-that-was-catching-up-never-slept.md) and [4863](bugs/4863-a-trial-awaited-traffic-whose-peak-was-forgotten.md), both after one late fix that had run 150 seeds | The second |
+| A rolling restart was refused | [4864](bugs/4864-a-restart-gave-up-within-its-own-waits.md), by chance | The third |
+
+All 5,000 seeds take 100 s of 32 cores, so a late change to the data plane or the planner should get all of them.
+A live test that has passed a few times can still fail one run in twelve. Running one test 24 times at once, each in a network of its own, showed that in 45 s. Only one end-to-end test has had that yet.
+
+### Left open
+
+| What | Evidence |
+|---|---|
+| `bench/search` is worse | 5 of 40 seeds are behind `greedy`, against none before. Two came with slow optics, and one with the charges |
+| Notices on slow optics | In one rehearsal, the missed share rose from 19% to 35% |
+| Overloaded `squeeze` | The placer now stays out when the other paths are 90% full, and the manual's caveat was removed. Nobody measured the drops again |
+| `capacity` for a day | It takes about a third more processor time than before these changes |
+| A live overload with emulated traffic | It failed twice on a starved machine, and was not run on a quiet one |
+| `helios` in rehearsal | It pays the tripled charge for planning, which was fitted to `adaptive` alone |
+| Held steps | They seem to overfill the static links that remain: [4922](bugs/4922-held-steps-burst-into-a-stopped-switch.md) |

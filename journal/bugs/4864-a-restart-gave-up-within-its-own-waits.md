@@ -14,3 +14,5 @@ Runs that passed had mostly waited 5 to 8.4 s. Why this trace's peaks fit at som
 **Cost.** A restart whose traffic never fits is refused after 60 s. In this test, a restart that would have been refused may now go through only once the trace has ended.
 
 **Test.** That test, which failed in about one run of 24. None fails every time without the fix.
+
+**With the fix,** 24 of 24 passed. Four of them waited 12.0 to 12.7 s, so the old default failed about one run in twelve under that load. Those four restarted the switches as the trace ended, and so tested less than the others.
