@@ -120,3 +120,8 @@ The machine was full: the cores add up to 33.2, 31.2 and 27.4, and every role wa
 That fits [the estimate](a-thousand-processes.md#the-cost-at-rest) of 30 to 38 cores at rest. It says nothing about 1,000 real machines.
 
 Each time, `cluster wait --timeout-s 30` had not ended after 35 s, and was killed. The limit of 100 s then ended the script before its last line.
+
+## The recommended fabric, on the final code
+
+Waves changed twice after the manual's table was measured, so `bench/recommended.py --seed 8823` ran again at `937e8b6e`.
+Against 16 static spines and 48 rotors, it carried 138% on `drift`, 107 on `shift`, 103 on `alltoall`, 96 on `uniform`, 127 on `fanin` and 99 on `fanout`.
