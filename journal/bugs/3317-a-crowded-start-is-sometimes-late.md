@@ -1,6 +1,6 @@
 # 3317. On a network that is short of packets, a start sometimes takes over 30 s
 
-**Three causes are fixed:** [the dial's patience](#dials-kept-the-queue-full), and two that [a count of the packets](#where-the-packets-go) found. One [is open](4963-a-dial-opens-up-to-eight-sockets.md). The other sections give the earlier attempts.
+**Four causes are fixed:** [the dial's patience](#dials-kept-the-queue-full), and three that [a count of the packets](#where-the-packets-go) found, the last in [4963](4963-a-dial-opens-up-to-eight-sockets.md). The other sections give the earlier attempts.
 
 **Found by** `test_crowded_start.py`, in CI. It had passed twice that day on busy cores.
 

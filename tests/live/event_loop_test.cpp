@@ -1,5 +1,6 @@
 #include "runtime/system/event_loop.h"
 
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
@@ -7,6 +8,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
+#include <latch>
 
 #include "live/live_fixture.h"
 #include "runtime/net/local_socket.h"
@@ -162,6 +165,41 @@ TEST_F(EventLoopTest, ADialThatIsNeverAnsweredFailsOnce) {
   EXPECT_TRUE(outcomes[0]);
   EXPECT_THAT(error_of(outcomes[1]), testing::HasSubstr("timed out"));
 }
+
+std::ptrdiff_t open_descriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
+
+// Begins dials together that nobody answers, and counts the sockets of the others as the first gives up.
+std::ptrdiff_t sockets_of_other_dials(int dials, Duration patience) {
+  const ReservedPort port = must(reserve_port());
+  const Address address{std::string(kLoopback), port.port};
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  EXPECT_EQ(setsockopt(port.holder.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  EXPECT_EQ(listen(port.holder.get(), dials), 0);
+  std::vector<std::ptrdiff_t> counts;
+  std::latch ended(dials);
+  SideThread dialler;
+  dialler.post([&] {
+    for (int dial = 0; dial < dials; ++dial) {
+      dialler.dial(address, patience, [&](const Result<Descriptor>& socket) {
+        EXPECT_FALSE(socket);
+        counts.push_back(open_descriptors());
+        ended.count_down();
+      });
+    }
+  });
+  ended.wait();
+  return counts.front() - counts.back();
+}
+
+TEST(DialTest, AFewThatAreUnansweredOpenFurtherSockets) {
+  EXPECT_GE(sockets_of_other_dials(4, 500ms), 3 * 2);
+}
+
+// Bug 4963.
+TEST(DialTest, ManyThatAreUnansweredOpenOneSocketEach) { EXPECT_EQ(sockets_of_other_dials(20, 500ms), 19); }
 
 }  // namespace
 }  // namespace heliostat

@@ -1,5 +1,6 @@
 #include "runtime/system/sockets.h"
 
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -52,8 +53,10 @@ struct SignalHandler {
 // join the first at growing intervals, taking the host's addresses in turn, and the first to connect wins.
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
-  Dial(asio::io_context& io, std::function<void(Result<Descriptor>)> on_done)
-      : timer_(io), on_done_(std::move(on_done)) {}
+  Dial(asio::io_context& io, std::atomic<int>& unanswered, std::function<void(Result<Descriptor>)> on_done)
+      : timer_(io), unanswered_(unanswered), on_done_(std::move(on_done)) {
+    ++unanswered_;
+  }
 
   void start(const Result<NameCache::Addresses>& hosts, std::uint16_t port, Duration patience) {
     if (!hosts) return finish(std::unexpected(hosts.error()));
@@ -65,9 +68,16 @@ class Dial : public std::enable_shared_from_this<Dial> {
  private:
   static constexpr Duration kFirstInterval = 30ms;
 
+  // When many dials go unanswered at once, their packets are more likely queued than lost, and further
+  // attempts would only add to the queue. So each dial beyond a few asks for a longer silence.
+  [[nodiscard]] bool may_be_lost(Duration silence) const {
+    constexpr int kFew = 4;
+    return silence > kFirstInterval * (unanswered_.load() - kFew);
+  }
+
   void attempt_and_wait(Duration interval) {
     if (patience_ <= 0s) return finish(failed("{}", error_code(asio::error::timed_out).message()));
-    attempt();
+    if (attempts_.size() < endpoints_.size() || may_be_lost(interval / 2)) attempt();
     timer_.expires_after(std::min(interval, patience_));
     patience_ -= interval;
     timer_.async_wait([self = shared_from_this(), interval](error_code) {
@@ -94,10 +104,12 @@ class Dial : public std::enable_shared_from_this<Dial> {
   void finish(Result<Descriptor> outcome) {
     timer_.cancel();
     attempts_.clear();
+    --unanswered_;
     std::exchange(on_done_, nullptr)(std::move(outcome));
   }
 
   asio::steady_timer timer_;
+  std::atomic<int>& unanswered_;                     // The dials of this thread that have not finished.
   std::function<void(Result<Descriptor>)> on_done_;  // Empty once it has been called.
   Duration patience_{};                              // What is left of it.
   std::vector<tcp::endpoint> endpoints_;
@@ -122,6 +134,7 @@ error_code bind_reusable(tcp::acceptor& socket, const Address& address) {
 }  // namespace
 
 struct SideThread::State {
+  std::atomic<int> unanswered_dials = 0;
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
   std::list<SignalHandler> signal_handlers;
@@ -140,7 +153,7 @@ void SideThread::on_signal(int signal, std::function<void()> handler) {
 
 void SideThread::dial(const Address& address, Duration patience,
                       std::function<void(Result<Descriptor>)> on_done) {
-  const auto dial = std::make_shared<Dial>(state_->io, std::move(on_done));
+  const auto dial = std::make_shared<Dial>(state_->io, state_->unanswered_dials, std::move(on_done));
   const auto start = [&io = state_->io, dial, port = address.port,
                       patience](Result<NameCache::Addresses> hosts) {
     asio::post(io, [=] { dial->start(hosts, port, patience); });
