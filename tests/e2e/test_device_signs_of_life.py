@@ -4,12 +4,19 @@ import time
 from contextlib import closing
 from types import SimpleNamespace
 
+import pytest
 from gnmi_support import AGENT, CIRCUITS, Relay, attach, light
 from test_gnmi_servers import MODEL, Server, first_login
 
 
 class SlowToRefuse(Server):
     """Pauses before it refuses a password, as PAM does."""
+
+    knock_takes_s = 0
+
+    def knock(self, request, context):
+        time.sleep(self.knock_takes_s)
+        return super().knock(request, context)
 
     def after_login(self, call):
         checked = super().after_login(call)
@@ -44,12 +51,13 @@ def test_circuits_stop_when_a_device_loses_power_after_its_server_began_to_stop(
             assert circuits_stop_within(rig, 7)
 
 
-def test_a_password_that_is_refused_slowly_stops_no_circuit(rig, tmp_path):
+@pytest.mark.parametrize("knock_takes_s", [0, 0.04], ids=["prompt otherwise", "busy, bug 5141"])
+def test_a_password_that_is_refused_slowly_stops_no_circuit(rig, tmp_path, knock_takes_s):
     keys, _, access = first_login(tmp_path)
     with SlowToRefuse(tmp_path, credentials=keys) as server:
         server.password = "first-secret"
         attach(rig, server, f'server_name = "ocs-1"\n{access}{MODEL}')
         light(rig)
         time.sleep(1.5)  # For a probe at the usual pace.
-        server.password = "second-secret"
+        server.password, server.knock_takes_s = "second-secret", knock_takes_s
         assert not circuits_stop_within(rig, 9)

@@ -61,7 +61,7 @@ class GuardedConnection final : public GnmiTarget {
         });
   }
 
-  void knock(const GnmiPatience& patience) override { inner_->knock(patience); }
+  GnmiResult<std::string> knock(const GnmiPatience& patience) override { return inner_->knock(patience); }
 
   GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
     HELIO_TRY(login_->admit(clock_now(), Call::kCapabilities));

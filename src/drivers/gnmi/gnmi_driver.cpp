@@ -447,7 +447,7 @@ class GnmiDriver final : public SwitchDriver {
         answer = probe(target, patience, limit);
         // Logins may then be held back. With no calls, nothing would show that the device still runs.
         refusals = !answer ? refusals + 1 : 0;
-        if (refusals > 0 && refusals % 2 == 0) target.knock(patience);
+        if (refusals > 0 && refusals % 2 == 0) std::ignore = target.knock(patience);
       });
       if (!session_) return;
       take_probe(clock_now() - sent_at, heard_at_ >= sent_at, answer);
@@ -481,21 +481,27 @@ class GnmiDriver final : public SwitchDriver {
     const std::jthread knocker([&](const std::stop_token& answered) {
       while (pause(answered, limit / 3)) {
         const Time sent_at = clock_now();
-        target.knock({device_.timeout, answered});
+        const GnmiResult<std::string> answer = target.knock({device_.timeout, answered});
         const Time now = clock_now();
-        const Lock lock(mutex_);
-        if (!answered.stop_requested() && now < sent_at + limit) probe_owed_since_ = now;
+        Lock lock(mutex_);
+        if (answered.stop_requested() || has_hung(answer, now - sent_at)) continue;
+        probe_owed_since_ = now;
+        unlocked(lock, wake_);  // The agent may have been told of a silence, which is now over.
       }
     });
     return target.capabilities(patience);
   }
 
+  // A call that hangs and then fails was ended by its deadline or its connection, and not by the device.
+  [[nodiscard]] bool has_hung(const auto& answer, Duration taken) const {
+    using enum GnmiError::Code;
+    return !answer && taken >= probe_pace_.limit(settings_.grace) &&
+           (answer.error().code == kUnavailable || answer.error().code == kDeadlineExceeded);
+  }
+
   void take_probe(Duration taken, bool heard_meanwhile, const GnmiResult<GnmiCapabilities>& answer) {
     using enum GnmiError::Code;
-    // A call that hangs and then fails was ended by its deadline or its connection, and not by the device.
-    const bool hung = !answer && taken >= probe_pace_.limit(settings_.grace) &&
-                      (answer.error().code == kUnavailable || answer.error().code == kDeadlineExceeded);
-    if (!hung) {
+    if (!has_hung(answer, taken)) {
       probe_owed_since_ = kNever;
       probe_pace_.learn(taken, settings_.grace);
     }

@@ -140,7 +140,7 @@ class GnmiTarget {
                                                 OnNotification each) = 0;
 
   // These four wait. The first only draws some answer from a server, with no login.
-  virtual void knock(const GnmiPatience& /*patience*/) {}
+  virtual GnmiResult<std::string> knock(const GnmiPatience& /*patience*/) { return {}; }
   virtual GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) = 0;
   virtual GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                            const GnmiPatience& patience) = 0;

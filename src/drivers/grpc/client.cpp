@@ -52,9 +52,8 @@ class Client final : public GnmiTarget {
   }
 
   // A server that lacks gRPC's health service says so, which will do.
-  void knock(const GnmiPatience& patience) override {
-    std::ignore =
-        ask_and_wait({.method = "/grpc.health.v1.Health/Check", .patience = patience, .logs_in = false});
+  GnmiResult<std::string> knock(const GnmiPatience& patience) override {
+    return ask_and_wait({.method = "/grpc.health.v1.Health/Check", .patience = patience, .logs_in = false});
   }
 
   GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
