@@ -259,15 +259,19 @@ def test_a_server_may_compress_its_answers_or_take_one_call_on_each_connection(r
 
 
 def test_a_call_that_has_ended_is_not_reset(rig, tmp_path):
-    """Bug 4281. Servers hang up on a client that resets many streams."""
-    headers, reset = 1, 3  # Types of frame.
+    """Bug 4281. Servers hang up on a client that resets many streams.
 
-    def streams_with(kind):
+    Each second the agent also reads the state by a subscription, which stays open at both ends until it is reset.
+    """
+    data, reset = 0, 3  # Types of frame.
+    end_stream = 1
+
+    def streams_with(kind, flags=0):
         found = set()
         for number, sent in list(relay.sent.items()):
             frames = sent[24:]  # After the preface.
             while len(frames) >= 9:
-                if frames[3] == kind:
+                if frames[3] == kind and frames[4] & flags == flags:
                     found.add((number, frames[5:9]))
                 frames = frames[9 + int.from_bytes(frames[:3], "big"):]
         return found
@@ -276,10 +280,10 @@ def test_a_call_that_has_ended_is_not_reset(rig, tmp_path):
         relay.sent = {}
         attach(rig, relay, MODEL)
         light(rig)
-        earlier = streams_with(headers)
+        earlier = streams_with(data, end_stream)
         for tor in range(4, 12, 2):
             rig.heliostat("schedule", "pin", SPINE, tor, tor + 1)
-        calls = streams_with(headers) - earlier
+        calls = streams_with(data, end_stream) - earlier
         assert len(calls) >= 4 and not calls & streams_with(reset)
 
 

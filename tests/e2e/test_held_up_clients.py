@@ -37,6 +37,26 @@ def start_and_pause(binary, folder, command, after_s=0):
     return client
 
 
+def threads(pid):
+    """Whether any of them is ready to run, and the seconds for which they all have run."""
+    ready, ran_ns = False, 0
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            ready |= "State:\tR" in (thread / "status").read_text()
+            ran_ns += int((thread / "schedstat").read_text().split()[0])
+    return ready, ran_ns / 1e9
+
+
+def give_turn(client, seconds):
+    """Lets a paused command run so long, and longer only while it has been kept from a core."""
+    until = threads(client.pid)[1] + seconds
+    client.send_signal(signal.SIGCONT)
+    time.sleep(seconds)
+    while client.poll() is None and (now := threads(client.pid))[0] and now[1] < until:
+        time.sleep(0.001)
+    client.send_signal(signal.SIGSTOP)
+
+
 def test_a_command_that_is_paused_past_its_deadline_still_hears_the_nodes(rig, binary, tmp_path):
     (tmp_path / "n.csv").write_text(NOTICE)
     rig.healthy()
@@ -107,9 +127,7 @@ def test_a_wait_that_hardly_runs_still_times_out(rig, binary, tmp_path):
     try:
         while client.poll() is None and runs < 30:  # Together they are far under a second.
             time.sleep(0.5)
-            client.send_signal(signal.SIGCONT)
-            time.sleep(0.01)
-            client.send_signal(signal.SIGSTOP)
+            give_turn(client, 0.01)
             runs += 1
     finally:
         client.kill()
