@@ -93,8 +93,10 @@ class Running:
 
 
 class Queue:
-    def __init__(self, logs: Path) -> None:
+    def __init__(self, logs: Path, live_jobs_per_core: int = 1) -> None:
         self.logs = logs
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.live_jobs_per_core = live_jobs_per_core
         self.began = time.monotonic()
         self.outcomes: dict[Job, Outcome] = {}
         self.synced = False
@@ -104,8 +106,8 @@ class Queue:
         self.logs.mkdir(parents=True, exist_ok=True)
         waiting = list(jobs)
         running: list[Running] = []
-        # Each job takes a place for each process that it may run. A live job's places are its cores.
-        places = {False: list(range(slots)), True: sorted(os.sched_getaffinity(0))}
+        # Each job takes a place for each process that it may run. A live job's places stand for its cores.
+        places = {False: list(range(slots)), True: list(range(len(self.cores) * self.live_jobs_per_core))}
         try:
             while waiting or running:
                 unfinished = {job for job in [*waiting, *(each.job for each in running)] if not job.live}
@@ -135,7 +137,9 @@ class Queue:
 
     def width(self, job: Job, places: int) -> int:
         # Clusters that share a network could take each other's ports, so they run one at a time.
-        return places if job.live and not self.has_networks else min(job.cores, places)
+        if job.live and not self.has_networks:
+            return places
+        return min(job.cores, len(self.cores) if job.live else places)
 
     def start(self, job: Job, places: list[int]) -> Running | None:
         log = self.logs / (re.sub(r"[^\w.]+", "-", job.name) + ".log")
@@ -148,7 +152,8 @@ class Queue:
             self.synced = True
         prefix = IN_SPARE_TIME if job.background else []
         if job.live and self.has_networks:
-            prefix = ["taskset", "--cpu-list", ",".join(map(str, places)), *OWN_NETWORK]
+            cores = [self.cores[place % len(self.cores)] for place in places]
+            prefix = ["taskset", "--cpu-list", ",".join(map(str, cores)), *OWN_NETWORK]
         return Running(job, places, prefix, log)
 
     def note(self, outcome: Outcome) -> None:

@@ -50,13 +50,17 @@ def unit() -> Iterator[Job]:
     return (unit_job("unit", BUILD, folder, "build") for folder in test_folders())
 
 
+def live_cores(path: Path) -> int:
+    text = path.read_text()
+    declared = re.search(r"mark\.cores\((\d+)\)", text)
+    return ALONE if "mark.alone" in text else int(declared[1]) if declared else 2
+
+
 def end_to_end() -> Iterator[Job]:
     """tests/e2e/conftest.py defines the marks. Each test is either live or not, so a file's two jobs miss none."""
     for path in sorted(Path("tests/e2e").glob("test_*.py")):
-        text, name = path.read_text(), path.stem.removeprefix("test_")
-        declared = re.search(r"mark\.cores\((\d+)\)", text)
-        cores = ALONE if "mark.alone" in text else int(declared[1]) if declared else 2
-        if "mark.offline" in text:
+        name, cores = path.stem.removeprefix("test_"), live_cores(path)
+        if "mark.offline" in path.read_text():
             yield Job(f"e2e {name}", f"{PYTEST} {path} -m 'not live'", 2, after=BUILD)
             yield Job(f"e2e {name}, live", f"{PYTEST} {path} -m live", cores, live=True, after=BUILD,
                       skipped_with=NO_TEST_WAS_CHOSEN)
