@@ -71,9 +71,13 @@ Result<> refuse_other_version(const Cluster& cluster, Runtime& runtime) {
 
 Result<Boots> run_probe(ReadinessProbe& probe, Runtime& runtime, Duration patience,
                         const std::function<Result<>()>& check) {
-  const Duration deadline = runtime.time_listened() + patience;
+  // A client that was held up must still hear the nodes, but it does not make up all the time that it lost.
+  constexpr Duration kLastLook = 2s;
+  const Time due = clock_now() + patience;
+  Duration deadline = runtime.time_listened() + patience;
   Result<> checked;
   HELIO_TRY(runtime.run(probe, [&] {
+    if (clock_now() >= due) deadline = std::min(deadline, runtime.time_listened() + kLastLook);
     if (check) checked = check();
     return probe.finished() || !checked || runtime.time_listened() >= deadline;
   }));

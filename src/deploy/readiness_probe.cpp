@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kProbePause = 50ms;
 constexpr Duration kProbeAgainAfter = 1s;  // With no answer.
+// Thousands of hosts may be off, and dialling each every kProbePause would take all of the client's time.
+constexpr Duration kTimeToRedialHost = 250us;
 
 // Answers that come slowly show a cluster that has no packets or processors to spare for our questions.
 // `again_at` is when the question would have been repeated.
@@ -86,7 +88,8 @@ void ReadinessProbe::take(NodeId leader, const ControllerStatus& status, const S
 
 void ReadinessProbe::disconnected(Time now, NodeId peer) {
   if (const auto found = awaited_.find(peer); found != awaited_.end()) {
-    found->second.ask_at = now + kProbePause;
+    const Duration round = peer.role == Role::kTor ? kTimeToRedialHost * std::ssize(awaited_) : 0s;
+    found->second.ask_at = now + std::max(kProbePause, round);
     found->second.said_ready = false;
     found->second.unconnected.clear();
   }

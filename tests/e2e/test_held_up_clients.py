@@ -132,3 +132,21 @@ def test_a_wait_that_hardly_runs_still_times_out(rig, binary, tmp_path):
     finally:
         client.kill()
     assert "not ready after 1 s" in client.communicate()[0]
+
+
+def test_a_wait_does_not_make_up_for_all_the_time_that_it_was_held_up(rig, binary, tmp_path):
+    rig.kill("collector:0")
+    client = start_and_pause(binary, tmp_path, ["cluster", "wait", "--timeout-s", "12"], after_s=2)
+    time.sleep(10)
+    runs = 0
+    try:
+        # An eighth of a second counts for each, so the last look takes 16, and the lost time would take 75.
+        while client.poll() is None and runs < 50:
+            time.sleep(0.5)
+            client.send_signal(signal.SIGCONT)
+            time.sleep(0.01)
+            client.send_signal(signal.SIGSTOP)
+            runs += 1
+    finally:
+        client.kill()
+    assert "not ready after 12 s" in client.communicate()[0]
