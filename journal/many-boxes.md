@@ -25,7 +25,7 @@ Commands refuse such a share unless they are marked as needing no other host, so
 | Hosts flag trouble in their reports, and the client dials only those | Not built. Each field that `status` reads would need a rule for what is trouble, and sums such as drops would be lost |
 | **Each collector asks its hosts for their whole records** | Chosen. `status` judges exactly what it did before, over connections that are open anyway |
 
-Only hosts that no collector hears are dialled. If thousands are off, a sample of 128 stands for them, so a host beyond the sample that runs but reaches no collector is called missing. Emulated hosts answer on a thread that no collector reaches, so they are still dialled.
+Only hosts that no collector hears are dialled. At first a sample of 128 stood for them, and the figures below are of that. It [misjudged the others](bugs/4623-a-boxs-share-misses-other-boxes-drops.md), so all are dialled now unless they are drained. Emulated hosts answer on a thread that no collector reaches, so they are still dialled.
 
 With 4,096 boxes laid out, 92 of them on, and all 45 collectors running, `status` took 0.56 to 0.61 s on a machine with 8 idle cores, and 1.2 to 1.4 with none. It used 0.3 to 0.5 s of processor time. It was not timed with every box on.
 A replica's own survey, for the live page and `/healthz`, still keeps a connection to every host.

@@ -2,11 +2,12 @@
 
 import json
 import os
+import signal
 import subprocess
 import tomllib
 
 import pytest
-from live_support import wait_until
+from live_support import pids, wait_until
 
 BOXES = 1100
 ON = (0, 1, 700, 1099)
@@ -67,8 +68,12 @@ def test_status_and_explain_hear_of_boxes_whose_addresses_they_lack(binary, plac
             wait_until(lambda: missing_seen_from(name) == set(places) - set(running))
         wait_until(lambda: unheard_tors(700, 1099) == 0)
         wait_until(lambda: unheard_tors(1, 2) == 1)
-        # Only so many of the boxes that no collector hears are dialled, and the others may be running.
-        wait_until(lambda: 0 < len(read_from("controller:0", "status").get("missing_machines", [])) <= 128)
+
+        # This box runs, but only a client reaches it. Over a thousand that are off come before it.
+        os.kill(pids(places["tor:1099"] / "var")["tor:1099"], signal.SIGRTMIN + 1)
+        wait_until(lambda: any("tor:1099" in each for each in read_from("controller:0", "status").get("cut_off", [])))
+        off = {places[name].name for name in places} - {places[name].name for name in running}
+        wait_until(lambda: set(read_from("controller:0", "status").get("missing_machines", [])) == off)
     finally:
         for supervisor in supervisors:
             supervisor.terminate()

@@ -41,4 +41,10 @@ std::set<NodeId> drained_nodes(const Site& site, const std::vector<DrainView>& d
   return nodes;
 }
 
+std::set<NodeId> nodes_safe_to_stop(const Site& site, const ControllerStatus& status) {
+  std::vector<DrainView> done = status.drains;
+  std::erase_if(done, [&](const DrainView& drain) { return status.leading && !drain.waits.empty(); });
+  return drained_nodes(site, done);
+}
+
 }  // namespace heliostat

@@ -299,10 +299,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                                   : "the leader does not answer this client";
   // Any other replica may be far behind, or have just restarted.
   const auto if_led = [&](const auto& value) { return best.leading ? Json(value) : Json(); };
-  // A part may be off only once its drain is done, which only a leader can tell.
-  std::vector<DrainView> done = best.drains;
-  std::erase_if(done, [&](const DrainView& drain) { return best.leading && !drain.waits.empty(); });
-  const std::set<NodeId> drained = drained_nodes(site, done);
+  const std::set<NodeId> drained = nodes_safe_to_stop(site, best);
   const std::set<NodeId> missing = missing_nodes(best, survey, drained);
   Json view = {{"healthy", false},
                {"troubles", Json::array()},

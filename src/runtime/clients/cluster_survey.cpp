@@ -1,5 +1,6 @@
 #include "runtime/clients/cluster_survey.h"
 
+#include "control/operator/drain_view.h"
 #include "control/operator/views.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/runtime.h"
@@ -7,23 +8,36 @@
 namespace heliostat {
 namespace {
 
-// Of the hosts that no collector hears, although all collectors answer. Those are nearly always switched off,
-// and a sample shows a cause that they share, such as another version.
-constexpr std::size_t kMostUnheardHostsDialled = 128;
+using Outcomes = std::map<NodeId, std::optional<Message>>;
 
-// With the hosts' records, as each collector has gathered them.
-Result<Survey> ask_collectors(const Layout& layout, std::optional<Duration> drops_ago, Runtime& runtime,
-                              std::map<NodeId, std::optional<Message>>& records) {
-  Survey collectors;
+// Conducts the survey with a question to each collector added. Returns the hosts' records that they gathered.
+Result<Outcomes> ask_collectors(const Layout& layout, std::optional<Duration> drops_ago, Runtime& runtime,
+                                Survey& survey) {
   for (std::uint32_t index = 0; index < layout.collectors; ++index)
-    collectors.ask({Role::kCollector, index}, RecordRequest{.of_hosts = true, .drops_ago = drops_ago});
-  HELIO_TRY(runtime.run(collectors, [&] { return collectors.finished(); }));
-  for (const auto& [collector, answer] : collectors.answers()) {
+    survey.ask({Role::kCollector, index}, RecordRequest{.of_hosts = true, .drops_ago = drops_ago});
+  HELIO_TRY(runtime.run(survey, [&] { return survey.finished(); }));
+  Outcomes records;
+  for (const auto& [node, answer] : survey.answers()) {
     const auto* found = std::get_if<HostRecords>(&answer);
     if (found == nullptr) continue;
     for (const auto& [host, record] : found->hosts) records.emplace(node_of(host), record);
   }
-  return collectors;
+  return records;
+}
+
+// The hosts that need not or cannot be dialled, with the answers of those that a collector hears.
+Result<Outcomes> hosts_not_to_dial(const Cluster& cluster, Runtime& runtime) {
+  const Site& site = *cluster.site;
+  const std::vector<NodeId> replicas = replicas_of(cluster);
+  Survey survey = status_survey(replicas);
+  Outcomes settled = HELIO_TRY(ask_collectors(site.layout, 0s, runtime, survey));
+  const ControllerStatus* best = best_status(site, replicas, survey);
+  const std::set<NodeId> may_be_off = best != nullptr ? nodes_safe_to_stop(site, *best) : std::set<NodeId>();
+  for (const HostId host : site.layout.all_hosts()) {
+    const NodeId node = node_of(host);
+    if (may_be_off.contains(node) || cluster.find(node) == nullptr) settled.emplace(node, std::nullopt);
+  }
+  return settled;
 }
 
 }  // namespace
@@ -38,28 +52,16 @@ Result<> conduct_among_hosts(const Cluster& cluster, Survey& survey) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
   HELIO_TRY(conduct(cluster, survey, *runtime));
   if (unlisted.empty()) return {};
-  std::map<NodeId, std::optional<Message>> records;
-  HELIO_TRY(ask_collectors(cluster.site->layout, drops_ago, *runtime, records));
+  Survey collectors;
+  Outcomes records = HELIO_TRY(ask_collectors(cluster.site->layout, drops_ago, *runtime, collectors));
   for (const NodeId host : unlisted) survey.add_outcome(host, std::move(records[host]));
   return {};
 }
 
 Result<Survey> survey_cluster(const Cluster& cluster) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
-  const Layout& layout = cluster.site->layout;
-  std::map<NodeId, std::optional<Message>> settled;  // Hosts that are not dialled, with their answers.
-  if (cluster.has_many_boxes()) {
-    const Survey collectors = HELIO_TRY(ask_collectors(layout, 0s, *runtime, settled));
-    std::size_t dials_left = collectors.silent().empty() ? kMostUnheardHostsDialled : layout.hosts;
-    for (const HostId host : layout.all_hosts()) {
-      if (settled.contains(node_of(host))) continue;
-      if (dials_left > 0 && cluster.find(node_of(host)) != nullptr) {
-        --dials_left;
-      } else {
-        settled.emplace(node_of(host), std::nullopt);
-      }
-    }
-  }
+  Outcomes settled;
+  if (cluster.has_many_boxes()) settled = HELIO_TRY(hosts_not_to_dial(cluster, *runtime));
   std::vector<NodeId> dialled = all_nodes_of(cluster);
   std::erase_if(dialled, [&](NodeId node) { return settled.contains(node); });
   Survey survey = status_survey(dialled);
