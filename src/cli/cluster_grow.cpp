@@ -12,7 +12,7 @@ class ClusterGrow final : public FabricChange {
         {"--hosts", &hosts_path_,
          "A file with one machine on each line: first those of the new real ToRs, in order, and "
          "then any for the new switches"});
-    return changing(
+    return changing_fabric(
         {.words = "cluster grow",
          .summary = "Add ToRs, demand-aware spines or fibres, with their processes, keys and shares",
          .options = std::move(options),

@@ -13,7 +13,7 @@ class FabricApply final : public FabricChange {
     std::vector<Option> options = file_options();
     options.push_back({"--cancel-growth", &cancel_growth_,
                        "Withdraw every larger size that was applied, and has not been started"});
-    return changing(
+    return changing_fabric(
         {.words = "fabric apply",
          .summary =
              "Give a running cluster new planner settings, or more ToRs, spines or fibres, which restarts it",

@@ -22,7 +22,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kTimeToGrow = 120s;
+constexpr double kSecondsToGrow = 120;
 
 template <class T>
 Result<T> with_nothing_applied(Result<T> result) {
@@ -71,15 +71,19 @@ Result<> update_shares(const Cluster& cluster) {
   return {};
 }
 
+}  // namespace
+
 // A supervisor starts the new processes once it has read the cluster file again.
-Result<> restart_here(const Cluster& before, const Cluster& grown) {
+Result<> FabricChange::restart_here(const Cluster& before, const Cluster& grown) const {
+  const auto patience = std::chrono::ceil<std::chrono::seconds>(
+      std::chrono::duration<double>(timeout_s_.value_or(kSecondsToGrow)));
   if (roster_text(before) != roster_text(grown))
     HELIO_TRY(with_how_to_go_on(reload_supervisor(grown.folder)));
   fmt::print(
       stderr,
       "Restarting all processes, and waiting up to {} s. `heliostat status` shows what is not ready.\n",
-      kTimeToGrow / 1s);
-  if (const Result<> ready = restart_into(before, grown, kTimeToGrow); !ready) {
+      patience.count());
+  if (const Result<> ready = restart_into(before, grown, patience); !ready) {
     return failed(
         "the folder has grown, but the cluster is {}. `heliostat status` says why. Mend that, and repeat the "
         "command",
@@ -89,7 +93,12 @@ Result<> restart_here(const Cluster& before, const Cluster& grown) {
   return {};
 }
 
-}  // namespace
+Usage FabricChange::changing_fabric(Usage usage) {
+  return changing(
+      std::move(usage), &timeout_s_,
+      fmt::format("Seconds to wait at each step; without it, {} for the log and {} for a growth's restart",
+                  call_.timeout_s, kSecondsToGrow));
+}
 
 std::vector<Option> FabricChange::file_options() {
   return {{"FILE", &path_, "A whole fabric file; without `tors`, their number stays", true},
@@ -121,6 +130,7 @@ Result<std::vector<std::string>> FabricChange::listed_machines() const {
 }
 
 Result<> FabricChange::run() {
+  call_.timeout_s = timeout_s_.value_or(call_.timeout_s);
   const std::filesystem::path folder = HELIO_TRY(find_cluster_folder(cluster_.path));
   const Descriptor turn = HELIO_TRY(wait_for_turn(folder));
   HELIO_TRY(finish_writing_growth(folder));

@@ -18,6 +18,8 @@ class FabricChange : public OperatorCommand {
   // Of a file that is no repeat of an unfinished growth.
   virtual Result<> change_to(const Cluster& cluster, const NextFabric& file) = 0;
 
+  // Appends the options of changing(). --timeout also bounds the wait for a growth's restart.
+  Usage changing_fabric(Usage usage);
   // The file, and the files of equipment that a growth may bring.
   std::vector<Option> file_options();
   // For a file that is no growth. Fails if a file of equipment was given that the folder does not have
@@ -39,8 +41,10 @@ class FabricChange : public OperatorCommand {
   [[nodiscard]] Result<FileTexts> checked_equipment(const Cluster& before, const Cluster& in_folder,
                                                     const Cluster& grown) const;
   [[nodiscard]] Result<OperatorReply> make_log_ready(const Cluster& cluster, const NextFabric& file) const;
+  [[nodiscard]] Result<> restart_here(const Cluster& before, const Cluster& grown) const;
   [[nodiscard]] Result<> present_growth(OperatorReply reply, const Cluster& grown) const;
 
+  std::optional<double> timeout_s_;
   std::string path_;
   std::string devices_path_;
   std::string tors_path_;

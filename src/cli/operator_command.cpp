@@ -23,9 +23,13 @@ Usage OperatorCommand::reading(Usage usage) {
 }
 
 Usage OperatorCommand::changing(Usage usage) {
+  return changing(std::move(usage), &call_.timeout_s, "Seconds to wait, beyond a schedule's own length");
+}
+
+Usage OperatorCommand::changing(Usage usage, Option::Target timeout, std::string timeout_help) {
   usage.options.push_back({.name = "--timeout",
-                           .target = &call_.timeout_s,
-                           .help = "Seconds to wait, beyond a schedule's own length",
+                           .target = timeout,
+                           .help = std::move(timeout_help),
                            .range = {{CallOptions::kLeastTimeoutSeconds, CallOptions::kMostTimeoutSeconds}}});
   usage.options.push_back(
       {.name = "--request-id",
@@ -58,9 +62,13 @@ Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_
     if (!json_ && answer.result) fmt::print("{}\n", dry_run_text(*answer.result));
     return check_outcome(answer.reply);
   }
-  const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), call_));
+  return present(HELIO_TRY(call(cluster, std::move(body))), done);
+}
+
+Result<OperatorReply> OperatorCommand::call(const Cluster& cluster, Body body) const {
+  OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), call_));
   if (reply.outcome == Outcome::kDone) unmark_new(cluster);
-  return present(reply, done);
+  return reply;
 }
 
 Result<> OperatorCommand::present(const OperatorReply& reply, std::string_view done) const {

@@ -16,6 +16,8 @@ class OperatorCommand : public Command {
   Usage reading(Usage usage);
   // Appends --timeout and --request-id too.
   Usage changing(Usage usage);
+  // The same, for a command that gives --timeout a meaning of its own.
+  Usage changing(Usage usage, Option::Target timeout, std::string timeout_help);
   // And --force, for a request that can be blocked.
   Usage forceable(Usage usage);
   // And --dry-run, with which change() only says what the request would do.
@@ -23,6 +25,7 @@ class OperatorCommand : public Command {
 
   // Prints the outcome, which `done` describes if all went well. Any other is an error.
   Result<> present(const OperatorReply& reply, std::string_view done) const;
+  [[nodiscard]] Result<OperatorReply> call(const Cluster& cluster, Body body) const;
   // Makes the call, and presents its outcome.
   Result<> change(const Cluster& cluster, Body body, std::string_view done) const;
 

@@ -1,4 +1,5 @@
 #include "cli/operator_command.h"
+#include "control/controller/requests/rollback_plan.h"
 
 namespace heliostat {
 namespace {
@@ -17,13 +18,20 @@ class ScheduleRollback final : public OperatorCommand {
   }
 
   Result<> run() override {
-    // Without a number, an earlier rollback may have done it, and planning may have gone on since.
-    return change(HELIO_TRY(cluster_.load()), RollBack{before_},
-                  before_
-                      ? "The switches hold the earlier wiring. Automatic planning is paused until `heliostat "
-                        "schedule resume`."
-                      : "The last schedule has been rolled back. A rollback pauses automatic planning until "
-                        "`heliostat schedule resume`.");
+    const Cluster cluster = HELIO_TRY(cluster_.load());
+    if (before_) {
+      return change(cluster, RollBack{before_},
+                    "The switches hold the earlier wiring. Automatic planning is paused until `heliostat "
+                    "schedule resume`.");
+    }
+    const OperatorReply reply = HELIO_TRY(call(cluster, RollBack{}));
+    // An earlier rollback may have done it, and planning may have gone on since.
+    return present(
+        reply,
+        reply.text.starts_with(kNothingRolledBack)
+            ? "There is no schedule to roll back. To go further back, give a number from `heliostat history`."
+            : "The last schedule has been rolled back. A rollback pauses automatic planning until "
+              "`heliostat schedule resume`.");
   }
 
  private:

@@ -1,6 +1,7 @@
 """Adding demand-aware spines, racks and fibres to a cluster on one machine."""
 
 import os
+import socket
 import subprocess
 import sys
 
@@ -205,3 +206,14 @@ def test_a_growth_waits_for_a_process_that_is_down(heliostat, rig, tmp_path):
     heliostat("up")
     heliostat("fabric", "apply", "larger.toml")
     heliostat("schedule", "pin", 8, 0, 1)
+
+
+def test_the_wait_for_the_restart_ends_with_the_timeout(heliostat, start, tmp_path):
+    start(SMALL_FABRIC)
+    with socket.socket() as no_device:
+        no_device.bind(("127.0.0.1", 0))
+        port = no_device.getsockname()[1]
+        (tmp_path / "devices").write_text(f'version = 1\n[[device]]\nspine = 8\naddress = "127.0.0.1:{port}"\n')
+        grow = ["fabric", "apply", larger(tmp_path, spines=3), "--devices-file", "devices", "--timeout", 15]
+        said = heliostat(*grow, status=1).stderr
+    assert "not ready after 15 s" in said and "switch:8" in said

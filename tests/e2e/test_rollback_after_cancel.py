@@ -24,3 +24,12 @@ def test_it_does_not_undo_a_numbered_one(rig, tmp_path):
     assert rig.circuits("committed") == {(6, 0, 1)}
     rig.heliostat("schedule", "rollback")
     assert rig.circuits("committed") == {(6, 0, 1)}
+
+
+def test_a_second_one_does_not_claim_to_have_rolled_back(rig, tmp_path):
+    (tmp_path / "plan").write_text(schedule(connect(6, [0, 1])))
+    rig.heliostat("schedule", "apply", "plan")
+    assert "has been rolled back" in rig.heliostat("schedule", "rollback").stdout
+    rig.heliostat("schedule", "resume")
+    said = rig.heliostat("schedule", "rollback").stdout
+    assert "nothing was changed" in said and "rolled back" not in said and "pauses" not in said

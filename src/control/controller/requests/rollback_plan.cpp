@@ -112,7 +112,7 @@ Checked<Entry> rollback_entry(const LeaderView& view, Time now, RequestId id, co
   if (const std::uint64_t earlier = state.lasting().rollback; earlier != 0 && !back.before) {
     // A repeat must not be done before the rollback that it repeats is, so it takes that one's place.
     if (facts.restated) return go_back_to(facts.restated->table(), false);
-    note = fmt::format("nothing was changed, as request {} was a rollback, and no schedule has run since",
+    note = fmt::format("{}, as request {} was a rollback, and no schedule has run since", kNothingRolledBack,
                        earlier);
     // The log must still remember it, or a late repeat would undo a schedule that came after it.
     return SettingEntry{id, SetPins{}};
