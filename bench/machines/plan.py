@@ -17,6 +17,10 @@ class Program:
     places: list[tuple[str, str]]  # Each process that runs, with its machine.
     spares: list[int]
     kinds: dict[str, str]  # Of each process, for the report's rows.
+    tors: int
+    link_gbps: float
+    lead_s: float  # From the start of a turn's processes until that of its trace.
+    tail_s: float  # From the end of the trace until the next turn.
 
     def on(self, machine: str) -> list[str]:
         return [process for process, where in self.places if where == machine]
@@ -42,17 +46,13 @@ class Turn:
 @dataclass(frozen=True)
 class Plan:
     machines: list[str]  # The first records, and runs no process of a cluster.
-    tors: int
-    link_gbps: float
     seconds: float
-    lead_s: float  # From the start of a turn's processes until that of its trace.
-    tail_s: float  # From the end of the trace until the next turn.
     programs: dict[str, Program]
     turns: list[Turn]
 
-    @property
-    def turn_s(self) -> float:
-        return self.lead_s + self.seconds + self.tail_s
+    def length_s(self, turn: Turn) -> float:
+        program = self.programs[turn.program]
+        return program.lead_s + self.seconds + program.tail_s
 
     def lost_machines(self, turn: Turn) -> list[str]:
         """Those that fall silent in the turn. The replicas keep their majority."""

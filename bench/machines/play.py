@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -21,6 +21,8 @@ from machines.records import save_needs
 REST_S = 2  # Between the end of one turn's processes and the start of the next's.
 LONGEST_CONCLUSION_S = 120
 LOG_LINES_KEPT = 20
+SAVED_AT_ONCE = 3
+LOWEST_PRIORITY = 19
 Process = subprocess.Popen[bytes]
 
 
@@ -63,14 +65,18 @@ class Machine:
         self.work: Path = options.work.resolve()
         self.results: Path = options.results.resolve()
         self.records = name == plan.machines[0]
-        self.recorders: list[Process] = []
+        self.recorders: dict[Turn, Process] = {}
+        self.saving: dict[Turn, Future[None]] = {}
         self.lasting = ExitStack()
+        self.savers = self.lasting.enter_context(
+            ProcessPoolExecutor(SAVED_AT_ONCE, initializer=os.nice, initargs=(LOWEST_PRIORITY,)))
 
     def log(self, turn: Turn) -> Path:
         return self.work / f"{turn.name}.log"
 
     def trace(self, turn: Turn) -> Path:
-        return self.work / f"{turn.workload}-{self.plan.tors}-{self.plan.seconds:g}-{turn.seed}.csv"
+        tors = self.plan.programs[turn.program].tors
+        return self.work / f"{turn.workload}-{tors}-{self.plan.seconds:g}-{turn.seed}.csv"
 
     def out(self, turn: Turn) -> Path:
         return self.work / turn.name / "out"
@@ -104,7 +110,7 @@ class Machine:
         """The first program writes them all, so that every program gets the same."""
         program = self.plan.programs[turn.program]
         reads = self.records or any(program.bare or each.startswith("tor:") for each in program.on(self.name))
-        shape = [turn.workload, "--tors", self.plan.tors, "--seconds", self.plan.seconds, "--seed", turn.seed]
+        shape = [turn.workload, "--tors", program.tors, "--seconds", self.plan.seconds, "--seed", turn.seed]
         if reads and not self.trace(turn).exists():
             if not self.call(self.log(turn), next(iter(self.plan.programs)), "trace", "generate", *shape,
                              "--out", self.trace(turn)):
@@ -114,7 +120,7 @@ class Machine:
         program, folder = self.plan.programs[turn.program], self.work / turn.name
         if not program.on(self.name) and (program.bare or not self.records):
             return
-        if time.time() > start + self.plan.lead_s / 2:
+        if time.time() > start + program.lead_s / 2:
             return self.save(turn, {"late": True})
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir()
@@ -124,10 +130,10 @@ class Machine:
         if self.records:
             return self.record(turn, start)
         with ExitStack() as processes:
-            at = start + self.plan.lead_s
+            at = start + program.lead_s
             parent = (self.start_bare if program.bare else self.start_cluster)(turn, at, processes)
             facts = self.watch(turn, at, parent)
-            sleep_until(start + self.plan.turn_s - REST_S)
+            sleep_until(start + self.plan.length_s(turn) - REST_S)
             lines = self.log(turn).read_text(errors="replace").splitlines()
         self.save(turn, facts | {"log": [line[:200] for line in lines[-LOG_LINES_KEPT:]]})
         shutil.rmtree(folder / "data", ignore_errors=True)
@@ -147,7 +153,7 @@ class Machine:
         machines.write_text("".join(f"{machine}\n" for _, machine in program.places))
         return processes.enter_context(self.running(
             self.log(turn), turn.program, "run", "--trace", self.trace(turn), "--out", self.out(turn),
-            "--tors", self.plan.tors, "--machines", machines, "--me", self.name, "--at", round(at), *program.options))
+            "--tors", program.tors, "--machines", machines, "--me", self.name, "--at", round(at), *program.options))
 
     def watch(self, turn: Turn, at: float, parent: Process) -> dict[str, object]:
         """Measures the machine through the trace, and carries out its part of the fault."""
@@ -168,7 +174,8 @@ class Machine:
 
     def record(self, turn: Turn, start: float) -> None:
         cluster, log = ["--cluster", self.work / turn.name / "cluster"], self.results / f"{turn.name}.log"
-        at, ready_by = start + self.plan.lead_s, start + self.plan.lead_s / 2
+        lead_s = self.plan.programs[turn.program].lead_s
+        at, ready_by = start + lead_s, start + lead_s / 2
         # Replicas found no log by themselves on machines that started after `cluster init`. Before 0.9.0, the
         # only leave that a copy of the folder could give was a forced resume.
         self.call(usage_text := self.work / turn.name / "help", turn.program, "cluster", "wait", "--help")
@@ -180,22 +187,26 @@ class Machine:
         ready = self.call(log, turn.program, "cluster", "wait", *new, *cluster, until=ready_by)
         self.save(turn, {"ready_s": round(time.time() - start, 1) if ready else None})
         gather = ["cluster", "gather", self.trace(turn), "--at", at, "--out", self.out(turn), *cluster]
-        self.recorders.append(self.lasting.enter_context(self.running(log, turn.program, *gather)))
+        self.recorders[turn] = self.lasting.enter_context(self.running(log, turn.program, *gather))
 
     def save(self, turn: Turn, facts: dict[str, object]) -> None:
         with (self.results / "turns.jsonl").open("a") as file:
             file.write(json.dumps({"turn": turn.name, "machine": self.name} | facts) + "\n")
 
+    def save_finished(self, turns: list[Turn]) -> None:
+        """Saves their needs while the next cluster starts, so that results can be fetched at any time."""
+        for turn in turns:
+            recording = turn in self.recorders and self.recorders[turn].poll() is None
+            if not recording and turn not in self.saving and (self.out(turn) / "circuits.csv").exists():
+                self.saving[turn] = self.savers.submit(
+                    save_needs, self.plan, turn, self.trace(turn), self.out(turn), self.results)
+
     def conclude(self, turns: list[Turn]) -> None:
-        """Only now, so that no turn shares its machines with this work."""
-        for recorder in self.recorders:
+        for recorder in self.recorders.values():
             with suppress(subprocess.TimeoutExpired):
                 recorder.wait(LONGEST_CONCLUSION_S)
-        recorded = [turn for turn in turns if (self.out(turn) / "circuits.csv").exists()]
-        with ProcessPoolExecutor() as pool:
-            jobs = [pool.submit(save_needs, self.plan, turn, self.trace(turn), self.out(turn), self.results)
-                    for turn in recorded]
-        for turn, job in zip(recorded, jobs):
+            self.save_finished(turns)
+        for turn, job in self.saving.items():
             print(f"{turn.name}: {job.exception() or 'saved'}")
 
 
@@ -217,6 +228,9 @@ def main(options: argparse.Namespace) -> None:
             machine.log(turn).unlink(missing_ok=True)
             shutil.rmtree(machine.out(turn), ignore_errors=True)
             machine.write_trace(turn)
-        for place, turn in enumerate(turns):
-            machine.play(turn, round(options.at + place * plan.turn_s))
+        start = options.at
+        for turn in turns:
+            machine.play(turn, round(start))
+            machine.save_finished(turns)
+            start += plan.length_s(turn)
         machine.conclude(turns)

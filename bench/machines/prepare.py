@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tomllib
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -28,10 +29,11 @@ def add_options(parser: argparse.ArgumentParser) -> None:
                         help="a build of heliostat, with options for `cluster init`; repeat it for each")
     parser.add_argument("--bare", metavar="'PATH [OPTION...]'", help="a bare loop, placed as the first program is")
     parser.add_argument("--chronyd", type=Path, help="if given, `play` sets every clock by the first machine's")
-    parser.add_argument("--cases", nargs="+", default=["drift", "squeeze", "shift"], metavar="WORKLOAD[:FAULT]",
-                        help=f"a fault is one of: {', '.join(FAULTS)}")
-    parser.add_argument("--fabric", type=Path)
-    parser.add_argument("--tors", type=int, default=4096)
+    parser.add_argument("--cases", nargs="+", default=["drift", "squeeze", "shift"],
+                        metavar="WORKLOAD[:FAULT][@NAMES]",
+                        help=f"a fault is one of: {', '.join(FAULTS)}; all programs play unless some are named")
+    parser.add_argument("--fabric", type=Path, help="for the programs that name none")
+    parser.add_argument("--tors", type=int, default=4096, help="for the programs that give no number")
     parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30), help="of the first run's traces")
@@ -76,9 +78,9 @@ def kind_of(node: dict[str, Any], fabric: dict[str, Any]) -> str:
     return "spare" if node.get("spare") else {"controller": "replica", "tor": "host"}.get(role, str(role))
 
 
-def place(pack: Path, name: str, options: list[str], cores: dict[str, int]) -> tuple[Program, list[str]]:
+def place(name: str, options: list[str], cores: dict[str, int], given: argparse.Namespace) -> tuple[Program, list[str]]:
     """Also returns the order in which `cluster init` must be given the machines. It knows nothing of their sizes."""
-    workers = list(cores)[1:]
+    pack, workers = given.pack, list(cores)[1:]
     nodes = init(pack, name, options, workers, trial := pack / "trial")
     fabric = tomllib.loads((trial / "fabric.toml").read_text())
     shutil.rmtree(trial)
@@ -89,7 +91,12 @@ def place(pack: Path, name: str, options: list[str], cores: dict[str, int]) -> t
     instead = dict(zip(sorted(workers, key=need.__getitem__), sorted(workers, key=lambda each: -cores[each])))
     places = [(node["name"], instead[node["host"]]) for node in nodes if not node.get("spare")]
     spares = [int(node["name"].split(":")[1]) for node in nodes if node.get("spare")]
-    return Program(name, False, options, places, spares, kinds), [instead[each] for each in workers]
+    # The recorder shakes hands with every process, and takes longer to ask them all.
+    size = max(len(cores), len(places) // PROCESSES_LIKE_A_MACHINE)
+    loading_s = int(fabric["tors"] * given.seconds / TOR_SECONDS_LOADED_IN_ONE)
+    program = Program(name, False, options, places, spares, kinds, fabric["tors"], fabric["link_gbps"],
+                      lead_s=given.lead_s or 16 + size // 40 + loading_s, tail_s=8 + size // 100)
+    return program, [instead[each] for each in workers]
 
 
 def place_bare(model: Program, options: list[str]) -> Program:
@@ -99,17 +106,22 @@ def place_bare(model: Program, options: list[str]) -> Program:
     for kind in ("replica", "demand-aware switch", "collector", "host"):
         places += [(process, machine) for process, machine in model.places if model.kinds[process] == kind]
     counts = ["--hosts", str(len(model.machines_of("tor"))), "--collectors", str(len(model.machines_of("collector")))]
-    return Program("bare", True, counts + options, places, [], model.kinds | {"leader:0": "replica"})
+    return replace(model, name="bare", bare=True, options=counts + options, places=places, spares=[],
+                   kinds=model.kinds | {"leader:0": "replica"})
 
 
 def list_turns(options: argparse.Namespace, programs: dict[str, Program]) -> list[Turn]:
     """The programs follow each other on one trace, since machines change by the minute."""
     turns: list[Turn] = []
     for run, case in itertools.product(range(options.runs), options.cases):
-        workload, _, fault = case.partition(":")
+        what, _, chosen = case.partition("@")
+        workload, _, fault = what.partition(":")
         if fault and (fault not in FAULTS or options.seconds <= FAULT_AT_S):
             sys.exit(f"{case}: a fault is one of {', '.join(FAULTS)}, and comes {FAULT_AT_S} s into the trace")
-        names = [name for name, program in programs.items() if not (program.bare and fault)]
+        able = [name for name, program in programs.items() if not (program.bare and fault)]
+        names = chosen.split(",") if chosen else able
+        if not set(names) <= set(able):
+            sys.exit(f"{case}: the programs that can play it are {', '.join(able)}")
         for name in names[run % len(names):] + names[:run % len(names)]:
             turns.append(Turn(len(turns), name, workload, fault, options.seed + run))
     return turns
@@ -121,7 +133,7 @@ def main(options: argparse.Namespace) -> None:
         sys.exit(f"{pack} exists; remove it, or name another folder")
     for folder in ("bin", "lib", "clusters"):
         (pack / folder).mkdir(parents=True)
-    common = ["--tors", str(options.tors), *(["--fabric", str(options.fabric)] if options.fabric else [])]
+    common = {"--tors": options.tors, "--fabric": options.fabric}
     programs: dict[str, Program] = {}
     orders: dict[str, list[str]] = {}
     for given in options.program:
@@ -130,7 +142,9 @@ def main(options: argparse.Namespace) -> None:
             sys.exit(f"--program {given}: write NAME=PATH, with a new name of letters and digits")
         path, *more = shlex.split(words)
         carry(Path(path), name, pack)
-        programs[name], orders[name] = place(pack, name, common + more, cores)
+        more += [f"{key}={value}" for key, value in common.items()
+                 if value and not any(word.partition("=")[0] == key for word in more)]
+        programs[name], orders[name] = place(name, more, cores, options)
     if options.bare:
         path, *more = shlex.split(options.bare)
         carry(Path(path), "bare", pack)
@@ -142,14 +156,9 @@ def main(options: argparse.Namespace) -> None:
     for turn in turns:  # A replica's machine remembers a cluster's log, so no cluster serves twice.
         if not (program := programs[turn.program]).bare:
             init(pack, program.name, program.options, orders[program.name], pack / "clusters" / turn.name)
-    link_gbps = tomllib.loads((pack / "clusters" / turns[0].name / "fabric.toml").read_text())["link_gbps"]
-    # The recorder shakes hands with every process, and takes longer to ask them all.
-    size = max(len(cores), *(len(program.places) // PROCESSES_LIKE_A_MACHINE for program in programs.values()))
-    loading_s = int(options.tors * options.seconds / TOR_SECONDS_LOADED_IN_ONE)
-    lead_s, tail_s = options.lead_s or 16 + size // 40 + loading_s, 8 + size // 100
-    plan = Plan(list(cores), options.tors, link_gbps, options.seconds, lead_s, tail_s, programs, turns)
+    plan = Plan(list(cores), options.seconds, programs, turns)
     plan.save(pack)
     for name, program in programs.items():
         sizes = Counter((program.kinds[process], cores[machine]) for process, machine in program.places)
         print(f"{name}:", ", ".join(f"{count} x {kind} on {size} cores" for (kind, size), count in sizes.items()))
-    print(f"{len(turns)} turns of {plan.turn_s:g} s take {len(turns) * plan.turn_s:g} s, from seed {options.seed}.")
+    print(f"{len(turns)} turns take {sum(map(plan.length_s, turns)):g} s, from seed {options.seed}.")

@@ -12,10 +12,10 @@ from needs import Need, even_first_tors, read_needs
 def save_needs(plan: Plan, turn: Turn, trace: Path, out: Path, results: Path) -> None:
     program = plan.programs[turn.program]
     hosts = len(program.machines_of("tor"))
-    first_tors = even_first_tors(plan.tors, hosts)
+    first_tors = even_first_tors(program.tors, hosts)
     if program.bare:  # It rounds the other way.
-        first_tors = [-(-host * plan.tors // hosts) for host in range(hosts)]
-    needs = sorted(read_needs(trace, out, first_tors, plan.link_gbps), key=lambda need: (need.onset, need.host))
+        first_tors = [-(-host * program.tors // hosts) for host in range(hosts)]
+    needs = sorted(read_needs(trace, out, first_tors, program.link_gbps), key=lambda need: (need.onset, need.host))
     # Field by field, and with the first time as a difference that is mostly 0, they pack into half the bytes.
     rows = (need._replace(tried=0 if need.tried == need.planned else need.tried - need.planned) for need in needs)
     columns = [[round(value, 1) for value in column] for column in zip(*rows)]

@@ -182,8 +182,8 @@ def print_recovery(outcome: Outcome) -> None:
     print_table(["After the fault", *WAIT_COLUMNS, "Calm hosts' p99", "Their never met"], rows)
 
 
-def print_turn(outcome: Outcome, tors: int) -> None:
-    print(f"\n## {outcome.turn.name}")
+def print_turn(outcome: Outcome) -> None:
+    print(f"\n## {outcome.turn.name}, at {outcome.program.tors} ToRs")
     if outcome.summary:
         print_limit(outcome.summary)
     print_phases(outcome, needs := outcome.steady())
@@ -191,7 +191,7 @@ def print_turn(outcome: Outcome, tors: int) -> None:
     print_causes(outcome, needs)
     if outcome.turn.fault:
         print_recovery(outcome)
-    if bursts := find_bursts([need for need in needs if need.planned < math.inf], tors):
+    if bursts := find_bursts([need for need in needs if need.planned < math.inf], outcome.program.tors):
         print("\n```")
         print_bursts(bursts)
         print("```")
@@ -210,10 +210,10 @@ def main(options: argparse.Namespace) -> None:
         needs, summary = by_name.get(f"{turn.name}.needs.xz"), by_name.get(f"{turn.name}.summary.json")
         outcomes.append(Outcome(turn, plan.programs[turn.program], load_needs(needs) if needs else [],
                                 json.loads(summary.read_text()) if summary else {}, facts[turn.name]))
-    print(f"# {plan.tors} ToRs on {len(plan.machines)} machines\n\n{len(outcomes)} of {len(plan.turns)} turns were "
+    print(f"# {len(plan.machines)} machines\n\n{len(outcomes)} of {len(plan.turns)} turns were "
           f"played. A calm machine lost under {CALM:.0%} of its time. Figures are of the time before any fault.")
     print_table(["Turn", *WAIT_COLUMNS, "Calm hosts' p99", "Their never met", "Lost: half / 90% / the last", "Notes"],
                 (overview(outcome, plan.machines[0]) for outcome in outcomes))
     for outcome in outcomes:
         if outcome.steady() and not options.brief:
-            print_turn(outcome, plan.tors)
+            print_turn(outcome)

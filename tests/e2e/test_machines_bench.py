@@ -52,6 +52,18 @@ def test_replicas_get_the_largest_machines_and_the_report_agrees_with_the_score(
     assert 0 < behind_slow < calm and behind_slow + calm == int(needs)
 
 
+def test_a_case_names_its_programs_and_a_program_its_size(binary, tmp_path):
+    (tmp_path / "list").write_text("".join(f"m{n}\n" for n in range(9)))
+    programs = ["--program", f"small={binary}", "--program", f"large={binary} --tors 96", "--tors", 48]
+    bench(tmp_path, "prepare", "list", "pack", *programs, "--cases", "drift", "shift:leader@large", "--runs", 1)
+    fabrics = tmp_path.glob("pack/clusters/*/fabric.toml")
+    sizes = {path.parent.name: tomllib.loads(path.read_text())["tors"] for path in fabrics}
+    assert sizes == {"000-small-drift": 48, "001-large-drift": 96, "002-large-shift-leader": 96}
+    plan = json.loads((tmp_path / "pack/plan.json").read_text())
+    assert {name: program["tors"] for name, program in plan["programs"].items()} == {"small": 48, "large": 96}
+    assert "small, large" in bench(tmp_path, "prepare", "list", "other", *programs, "--cases", "drift@old", status=1)
+
+
 def test_a_list_with_a_machine_twice_is_refused(binary, tmp_path):
     (tmp_path / "list").write_text("a\nb\nB\n")
     assert "each once" in bench(tmp_path, "prepare", "list", "pack", "--program", f"new={binary}", status=1)
