@@ -10,3 +10,5 @@ Each has had a fix since, tried only on one machine, where hops are free and nob
    It has never run on over 165, and its paces lengthen with the number of hosts, so a smaller cluster cannot answer.
 
 The first run is short, and comes first so that the second is not spent on a layout that does not work.
+
+The first run left one more question, for 165 machines again: did the emulation of `squeeze` collapse for want of a core under the link model, or because small hosts never cut their frames coarsely?

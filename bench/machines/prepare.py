@@ -15,8 +15,8 @@ from typing import Any
 
 from machines.plan import FAULT_AT_S, FAULTS, Plan, Program, Turn
 
-# Those that need the most come first, and get the machines with the most cores.
-KINDS = ("replica", "gateway", "collector", "demand-aware switch", "host", "other switch", "spare")
+# Those that hold up the most needs when they are slow come first, and get the machines with the most cores.
+KINDS = ("replica", "demand-aware switch", "link model", "collector", "gateway", "host", "other switch", "spare")
 PROCESSES_LIKE_A_MACHINE = 4
 TOR_SECONDS_LOADED_IN_ONE = 8000  # Of a trace, by one core that loses two thirds of its time.
 SYSTEM_LIBRARIES = ("libc.so", "libm.so")
@@ -74,7 +74,9 @@ def kind_of(node: dict[str, Any], fabric: dict[str, Any]) -> str:
     role, number = node["name"].split(":")
     if role == "switch":
         place = int(number) - fabric["static"]["spines"] - fabric["rotor"]["spines"]
-        return "demand-aware switch" if 0 <= place < fabric["demand_aware"]["spines"] else "other switch"
+        if 0 <= place < fabric["demand_aware"]["spines"]:
+            return "demand-aware switch"
+        return "link model" if int(number) == 0 else "other switch"  # The first also models every link's load.
     return "spare" if node.get("spare") else {"controller": "replica", "tor": "host"}.get(role, str(role))
 
 
