@@ -143,9 +143,7 @@ def test_a_wait_does_not_make_up_for_all_the_time_that_it_was_held_up(rig, binar
         # An eighth of a second counts for each, so the last look takes 16, and the lost time would take 75.
         while client.poll() is None and runs < 50:
             time.sleep(0.5)
-            client.send_signal(signal.SIGCONT)
-            time.sleep(0.01)
-            client.send_signal(signal.SIGSTOP)
+            give_turn(client, 0.01)
             runs += 1
     finally:
         client.kill()
