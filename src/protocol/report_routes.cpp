@@ -33,7 +33,12 @@ Duration urgent_report_gap(const Site& site) {
   const int routes = reports_to_leader(site) || site.layout.collectors == 1 ? 1 : 2;
   const Duration paced = routes * write_gap(budget, site.fabric, Role::kCollector) * 9 / 8;
   const Duration batch = site.fabric.control.batch;
-  return std::chrono::floor<std::chrono::microseconds>(std::clamp(paced, batch / 2, batch));
+  // A message costs the leader as much as twenty rows. In a fabric this large it has no time to spare, and
+  // every host has news for every report.
+  constexpr std::int64_t kTorsThatFillLeader = 16'384;
+  const Duration by_size = batch * static_cast<std::int64_t>(site.fabric.tors) / kTorsThatFillLeader;
+  return std::chrono::floor<std::chrono::microseconds>(
+      std::clamp(std::max(paced, by_size), batch / 2, batch));
 }
 
 // Counted from when the last was due, or else one late report would delay all that follow it.

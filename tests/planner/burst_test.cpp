@@ -49,6 +49,56 @@ TEST(EndlessRows, DoNotHoldUpANeedThatMustEvict) {
   EXPECT_EQ(rig.circuits(0, 30), 1);
 }
 
+// The ledger books a few senders a turn, so a round through all of them takes 50 ms.
+TEST(LongRound, DoesNotHoldUpANeedThatMustEvict) {
+  Fabric fabric = fabric_of(2048, 1);
+  fabric.planner.work_per_stage = 60;
+  Rig rig(fabric);
+  const auto report_ring = [&](Rate rate) {
+    std::vector<DemandRow> rows;
+    for (const TorId src : id_range<TorId>(0, fabric.tors))
+      rows.push_back({src, Rate(), fabric.buffer, {{TorId((src.value + 1) % fabric.tors), rate}}});
+    rig.report(rows);
+  };
+  report_ring(gbps(54));
+  rig.run(1s);
+  report_ring(gbps(55));
+  rig.run(1ms);
+  rig.demand(0, 30, gbps(100));
+  rig.demand(29, 30, Rate());
+  rig.run(10ms);
+  EXPECT_EQ(rig.circuits(0, 30), 1);
+}
+
+// One sender overflows onto the static links, so the planner reads every row to find the pairs that crowd
+// them.
+TEST(LookAtLinks, IsSpreadOverManyShortPlans) {
+  constexpr std::size_t kTors = 4096;
+  constexpr std::size_t kPairs = 24;
+  const Fabric fabric = without_fillers(fabric_of(kTors, 1));
+  Rig rig(fabric);
+  std::vector<DemandRow> rows;
+  for (const TorId src : id_range<TorId>(1, kTors)) {
+    DemandRow& row = rows.emplace_back(src, Rate(), fabric.buffer);
+    for (const TorId dst : id_range<TorId>(1, kPairs))
+      row.pairs.push_back({TorId(1 + ((src.value + dst.value) % (kTors - 1))), gbps(1)});
+    std::ranges::sort(row.pairs, {}, &PairDemand::dst);
+  }
+  rows.front().remainder = gbps(3500);
+  rig.report(rows);
+  rig.run(20ms);
+  std::uint64_t longest = 0;
+  std::uint64_t all = 0;
+  for (Time now = rig.now(); now < rig.now() + 200ms; now += 500us) {
+    const std::uint64_t work = rig.planner().plan(now).work;
+    longest = std::max(longest, work);
+    all += work;
+  }
+  constexpr std::uint64_t kWorkToRead = 3 * kTors * (kPairs - 1);
+  EXPECT_GT(all, kWorkToRead);
+  EXPECT_LT(longest, kWorkToRead / 2);
+}
+
 // Until the last rows come, the first senders' receivers look full.
 TEST(SlowBurst, IsStagedAsSoonAsItsLastRowsHaveCome) {
   constexpr std::size_t kSendersInPiece = 32;

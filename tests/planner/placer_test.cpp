@@ -116,6 +116,21 @@ TEST_P(PlacerTest, MeetsNearlyAllOfABurstInOneStageThatNamesEachPortOnce) {
   EXPECT_EQ(rig_->changes(), changes);
 }
 
+// The front has time for only one batch of 16 needs a plan.
+TEST_P(PlacerTest, GoesOnThroughABurstThatTakesLongerThanAFlightTimeToRead) {
+  constexpr std::size_t kSlice = Matchings::kTors / 4;
+  Fabric slow = fabric();
+  slow.planner.work_per_stage = 12;
+  start(slow);
+  traffic_.redraw(GetParam() / 2);
+  const std::vector<DemandRow> rows = traffic_.rows();
+  for (std::int64_t slice = 0; slice < 4; ++slice) {
+    rig_->report(std::span(rows).subspan(slice * kSlice, kSlice));
+    const Plan plan = rig_->planner().plan(rig_->now() + slow.flight_time() * slice * 2 / 5);
+    EXPECT_GT(plan.stage.changes.size(), 2 * kSlice) << slice;
+  }
+}
+
 TEST_P(PlacerTest, PairsThatAreTooLightForACircuitDoNotHoldABurstBack) {
   start(fabric());
   traffic_.redraw(3);

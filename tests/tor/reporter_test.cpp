@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "emulation/host/tor_host.h"
+#include "protocol/report_routes.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -61,6 +62,20 @@ TEST(Reporter, TellsOnlyItsCollectorUnderATightPacketBudget) {
   BusyHost host(1'000, 1);
   EXPECT_THAT(take_sent<Reports>(host.driver.out, node_of(kLeading)), IsEmpty());
   EXPECT_TRUE(take_sent<Reports>(host.driver.out, kOwnCollector).at(0).urgent);
+}
+
+// Twice as many would leave the larger fabric's leader too little time to read their rows.
+TEST(Reporter, SendsFewerUrgentReportsInAFabricThatFillsTheLeader) {
+  const auto most_in_a_second = [](std::size_t tors) {
+    Fabric fabric;
+    fabric.tors = tors;
+    const Site site(fabric, Layout::for_one_machine(tors));
+    int reports = 0;
+    for (Time due = kStart; due < kStart + 1s; due = next_urgent_report(site, due, due)) ++reports;
+    return reports;
+  };
+  EXPECT_EQ(most_in_a_second(4096), 4000);
+  EXPECT_EQ(most_in_a_second(16'384), 2000);
 }
 
 TEST(Reporter, SearchesEveryCollectorForOneThatHearsTheLeader) {

@@ -15,7 +15,7 @@ class LinkWatch {
 
   [[nodiscard]] Time due() const {
     if (board_.spines() == 0) return kNever;  // No circuit could relieve what a look found.
-    return changes() == changes_seen_ && survey_.receivers.empty() ? kNever : rested_at_;
+    return changes() == changes_seen_ && survey_.is_done() ? kNever : rested_at_;
   }
   // A look takes the remainders to be evenly spread, and one step of it can outlast several whole plans. So
   // there is none while a ration holds pairs back.
@@ -25,12 +25,12 @@ class LinkWatch {
     constexpr int kFlightsBetweenLooks = 4;
     // A look at a fabric that uses its static links reads every row, so it gets a small share of the time.
     constexpr Duration kRestPerWork = 64 * kTimePerWork;
-    survey_.receivers.empty() ? begin_look() : staging_.survey_next(survey_);
+    survey_.is_done() ? begin_look() : staging_.survey_next(survey_);
     const std::int64_t work = staging_.take_work();
     effort.work += work;
     work_ += work;
-    if (!survey_.receivers.empty()) return;
-    ledger_.set_crowded(std::exchange(survey_.crowded, {}));
+    if (!survey_.is_done()) return;
+    ledger_.set_crowded(std::exchange(survey_, {}).crowded);
     rested_at_ = effort.now + std::max(kFlightsBetweenLooks * board_.flight_time(),
                                        kRestPerWork * std::exchange(work_, 0));
   }

@@ -229,6 +229,18 @@ HELIO_INNER_LOOP void Ledger::book(Effort& effort) {
   }
 }
 
+void Ledger::book_ahead(WorkList<TorId>& senders, Effort& effort) {
+  if (std::ssize(round_) + std::ssize(board_.findings().changed) <= board_.burst())
+    return senders.drain([](TorId) {});
+  std::int64_t work = 0;
+  while (!senders.empty() && work < effort.allowed / 3) {
+    const TorId src = senders.pop();
+    book(src);
+    work += kWorkPerBookedRow + std::ssize(accounts_[src]);
+  }
+  effort.add_overhead(work);
+}
+
 void Ledger::catch_up(Effort& effort) {
   board_.admit_rows(Board::kAllRows);
   board_.review(effort);

@@ -93,6 +93,9 @@ class Ledger {
   }
   // Books until the round or the effort ends.
   void book(Effort& effort);
+  // Where the planner is busy, a round can take longer than a need lasts. So senders whose needs only the
+  // advisers can meet go ahead of a long one, for a bounded time. Removes those that need no more.
+  void book_ahead(WorkList<TorId>& senders, Effort& effort);
   // Reviews and books all that has changed.
   void catch_up(Effort& effort);
   // The loads must have been booked after the last moves, or they would count traffic that has circuits.

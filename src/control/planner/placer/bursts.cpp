@@ -85,7 +85,7 @@ bool Bursts::is_burst() const {
 }
 
 // Once the board has caught up, the placer may begin again for the rest of the same burst. After a flight
-// time it rests for half as long, which gives the advisers their turn.
+// time, or its last slice, it rests for half as long, which gives the advisers their turn.
 //
 // The placer takes needs in the order of their rows. Where the other paths are about full, a need that it
 // leaves loses traffic, so there the front must put the heaviest first.
@@ -110,7 +110,11 @@ bool Bursts::plan(Effort& effort, bool may_begin, Plan& plan) {
   // Single needs never stop coming, so a few new rows do not keep the placer going.
   const bool brings_slice = new_rows() >= slice_of_burst(board_.fabric());
   const bool is_done = !brings_slice && has_caught_up_ && !placer_->awaits_swaps(effort.now);
-  const bool is_over = !is_ahead_ || is_done || effort.now >= began_ + board_.flight_time();
+  // In a large fabric, a burst may take longer than a flight time to read. Its last needs must not wait for
+  // the board to take in all the others.
+  const bool has_work = is_ahead_ && (brings_slice || placer_->awaits_swaps(effort.now));
+  const bool is_over =
+      !is_ahead_ || is_done || effort.now >= began_ + board_.flight_time() * (has_work ? 2 : 1);
   if (is_over) {
     catch_up();
   } else {

@@ -34,7 +34,9 @@ class Bursts {
   [[nodiscard]] std::size_t new_rows() const { return inbox_.rows().size() - rows_read_; }
 
  private:
-  [[nodiscard]] bool has_rested(Time now) const { return now >= began_ + board_.flight_time() * 3 / 2; }
+  [[nodiscard]] bool has_rested(Time now) const {
+    return now >= std::max(began_ + board_.flight_time(), last_slice_) + board_.flight_time() / 2;
+  }
   [[nodiscard]] bool can_begin(Time now) const;
   [[nodiscard]] bool is_burst() const;
   [[nodiscard]] bool expects_more(Time now) const;

@@ -102,6 +102,8 @@ inline std::int64_t Front::fit_all(Time now, std::span<const Need> needs) {
           ++met;
         } else if (board_.ports().unused(sender(need.pair.src)) != 0) {
           blocked_.emplace_back(need, now);
+        } else {
+          left_.add(need.pair.src);
         }
       });
   return met;
@@ -195,14 +197,14 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
     if (at + kSoon < blocked_.size()) prefetch_blockers(blocked_[at + kSoon].first.pair);
     const auto [need, since] = blocked_[at];
     ++effort.work;
-    if (std::max(since, burst_at_) < too_old || !still_lacks(need) ||
-        ports.unused(sender(need.pair.src)) == 0)
-      continue;
-    if (ports.unused(receiver(need.pair.dst)) != 0 && place(effort, need, since)) {
+    if (std::max(since, burst_at_) < too_old || !still_lacks(need)) continue;
+    const bool can_send = ports.unused(sender(need.pair.src)) != 0;
+    if (can_send && ports.unused(receiver(need.pair.dst)) != 0 && place(effort, need, since)) {
       ++met;
-    } else {
-      blocked_[kept++] = blocked_[at];
+      continue;
     }
+    left_.add(need.pair.src);
+    if (can_send) blocked_[kept++] = blocked_[at];
   }
   blocked_.resize(kept);
   effort.work += staging_.take_work();
@@ -272,6 +274,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   if (blocked_.size() > kMostBlockedPerTor * board_.fabric().tors) blocked_.clear();
   effort.resume_at(guesses_yield_at_);
   effort.needs_wait = !queue_.empty();
+  if (!left_.empty() && effort.now >= burst_at_ + blocked_for() && !behind())
+    ledger_.book_ahead(left_, effort);
   backlog_.sift(board_, queue_, effort);
   return met;
 }

@@ -12,8 +12,8 @@ namespace heliostat::planning {
 class Front {
  public:
   // The arguments outlive this.
-  Front(Board& board, const Ledger& ledger, Staging& staging)
-      : board_(board), ledger_(ledger), staging_(staging) {}
+  Front(Board& board, Ledger& ledger, Staging& staging)
+      : board_(board), ledger_(ledger), staging_(staging), left_(board.fabric().tors) {}
 
   // Returns how many needs it met.
   std::int64_t advance(Effort& effort);
@@ -45,10 +45,11 @@ class Front {
   std::int64_t unblock(Effort& effort, std::size_t from);
 
   Board& board_;
-  const Ledger& ledger_;
+  Ledger& ledger_;
   Staging& staging_;
   NeedQueue queue_;
   Backlog backlog_;
+  WorkList<TorId> left_;  // Senders of needs that it could not place.
   // Needs that are tried again for a while, each time that as many circuits have fallen idle.
   std::vector<std::pair<Need, Time>> blocked_;
   std::vector<Need> on_slow_spines_;  // Of this turn.

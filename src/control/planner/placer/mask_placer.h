@@ -96,7 +96,7 @@ class MaskPlacer final : public Placer {
     return {swap.spine, pair.src, pair.dst};
   }
   bool may_take_dark(CrossConnect lit, std::int64_t unheard);
-  bool make(const Swap& swap, Lack& lack, std::int64_t unheard);
+  bool make(Time now, const Swap& swap, Lack& lack, std::int64_t unheard);
   bool meet_by_swap(Time now, Lack& lack, std::int64_t unheard);
 
   const Board& board_;

@@ -61,13 +61,14 @@ bool MaskPlacer<Mask>::may_take_dark(CrossConnect lit, std::int64_t unheard) {
 }
 
 template <class Mask>
-bool MaskPlacer<Mask>::make(const Swap& swap, Lack& lack, std::int64_t unheard) {
+bool MaskPlacer<Mask>::make(Time now, const Swap& swap, Lack& lack, std::int64_t unheard) {
   const CrossConnect blocker = blocker_of(swap);
   if (board_.conditions().stale(blocker.pair())) return false;
   Ports& from = sides_[sender(blocker.src)];
   Ports& to = sides_[receiver(blocker.dst)];
-  // With fast optics, even one of the placer's own may have lit by now.
-  if ((from.dark & Ports::bit(blocker.spine)) == 0 || (board_.lit(blocker) && board_.ports().has(blocker))) {
+  // With fast optics or in a long burst, even one of the placer's own may have lit by now.
+  if ((from.dark & Ports::bit(blocker.spine)) == 0 || now >= began_ + board_.flight_time() ||
+      (board_.lit(blocker) && board_.ports().has(blocker))) {
     if (!may_take_dark(blocker, unheard)) return false;
     ++shifted_;
     for (Ports* ports : {&from, &to}) {
@@ -109,7 +110,7 @@ bool MaskPlacer<Mask>::meet_by_swap(Time now, Lack& lack, std::int64_t unheard) 
       lack.swaps_tried = 0;
       break;
     }
-    if (make(best, lack, unheard)) return true;
+    if (make(now, best, lack, unheard)) return true;
     // It is nearly always the need's own side that has no room, and so has none for any lit circuit.
     const Side tight = best.near;
     best.cost = kLocked;

@@ -134,29 +134,39 @@ Room::Survey Room::begin_survey() {
   if (survey.receivers.size() > most)
     survey.receivers.erase(survey.receivers.begin(),
                            survey.receivers.end() - static_cast<std::ptrdiff_t>(most));
-  find_crowded_on_static_links(survey.crowded);
-  std::ranges::sort(survey.crowded);
+  if (!survey.receivers.empty() || (paths_.statics != Rate() && statics_.any(Rate())))
+    survey.unread = board_.fabric().tors;
   return survey;
 }
 
 void Room::survey_next(Survey& survey) {
-  const std::vector<StaticLoads::Offer> all = offers({.once_lit = true});
-  const RotorLoads loads(pairs_, {kNoTor, survey.receivers.back()}, all, mean_spread(), {kCrowdedPercent});
-  survey.receivers.pop_back();
-  work_ += loads.slots_followed() + std::ssize(all);
-  loads.list_overfull(survey.crowded);
+  constexpr std::size_t kRowsAStep = 256;
+  if (survey.unread > 0) {
+    for (const TorId src : loads_.senders.ids() | std::views::drop(board_.fabric().tors - survey.unread) |
+                               std::views::take(kRowsAStep)) {
+      add_offers(src, {.once_lit = true}, survey.offers);
+      --survey.unread;
+    }
+    if (survey.unread == 0) find_crowded_on_static_links(survey);
+  } else {
+    const RotorLoads loads(pairs_, {kNoTor, survey.receivers.back()}, survey.offers, mean_spread(),
+                           {kCrowdedPercent});
+    survey.receivers.pop_back();
+    work_ += loads.slots_followed() + std::ssize(survey.offers);
+    loads.list_overfull(survey.crowded);
+  }
   std::ranges::sort(survey.crowded);
 }
 
 std::vector<TorPair> Room::crowded_pairs() {
   Survey survey = begin_survey();
-  while (!survey.receivers.empty()) survey_next(survey);
+  while (!survey.is_done()) survey_next(survey);
   return std::move(survey.crowded);
 }
 
-void Room::find_crowded_on_static_links(std::vector<TorPair>& crowded) {
+void Room::find_crowded_on_static_links(Survey& survey) {
   if (paths_.statics == Rate() || !statics_.any(Rate())) return;
-  std::vector<StaticLoads::Offer> detoured = offers({.once_lit = true});
+  std::vector<StaticLoads::Offer> detoured = survey.offers;
   for (StaticLoads::Offer& offer : detoured) offer.rate -= std::min(offer.rate, paths_.direct);
   const StaticLoads::Result loads = statics_.of(std::move(detoured));
   work_ += kWorkPerCircuit * std::ssize(loads.routed);
@@ -164,7 +174,7 @@ void Room::find_crowded_on_static_links(std::vector<TorPair>& crowded) {
     if (std::ranges::any_of(pairs_.static_routes(pair.src, pair.dst).links, [&](PairPaths::Link link) {
           return loads.on(link) > board_.fabric().link * kCrowdedPercent / 100;
         }))
-      crowded.push_back(pair);
+      survey.crowded.push_back(pair);
   }
 }
 

@@ -81,8 +81,12 @@ class Room {
   [[nodiscard]] bool may_be_crowded() const;
   // Those of the heaviest pairs without enough circuits whose routes meet a full link. Sorted, with repeats.
   [[nodiscard]] std::vector<TorPair> crowded_pairs();
-  // The same in steps, one for each receiver.
+  // The same in short steps: it reads the rows a slice at a time, and then looks at one receiver at a time.
   struct Survey {
+    [[nodiscard]] bool is_done() const { return unread == 0 && receivers.empty(); }
+
+    std::size_t unread = 0;  // The last senders' rows.
+    std::vector<StaticLoads::Offer> offers;
     std::vector<TorId> receivers;  // That are left.
     std::vector<TorPair> crowded;
   };
@@ -127,7 +131,7 @@ class Room {
   [[nodiscard]] Rate total_uncarried(const Case& terms) const;
   [[nodiscard]] Rate spare_on_rotors(TorId dst) const;
   [[nodiscard]] std::vector<TorId> busy_receivers() const;
-  void find_crowded_on_static_links(std::vector<TorPair>& crowded);
+  void find_crowded_on_static_links(Survey& survey);
   [[nodiscard]] bool doubts_other_pairs(CrossConnect circuit, const Case& terms);
   [[nodiscard]] bool doubts_relays(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_uplinks(TorPair pair, const Case& terms);
