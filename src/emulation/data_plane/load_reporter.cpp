@@ -192,7 +192,7 @@ void LoadReporter::change_rate(const Event& edge, std::vector<LoadChange>& chang
   LoadChange change = load_of(edge.at, edge.src, edge.dst);
   change.same_rate = change.rate == before.rate;
   if (!change.same_rate || change.spare != before.spare) changes.push_back(change);
-  if (!site_.fabric.servers_keep_up()) follow_servers(edge.at, edge.src, changes);
+  if (!servers_keep_up_) follow_servers(edge.at, edge.src, changes);
 }
 
 // Streams that are too much for a ToR's servers share them fairly, as its sender has them do.

@@ -79,6 +79,7 @@ class LoadReporter {
   Duration period_;
   Outages outages_;
   InstalledTors installed_{site_.fabric.tors};
+  bool servers_keep_up_ = site_.fabric.servers_keep_up();  // Finding that out visits every class of racks.
   std::vector<Feed> feeds_;
   std::vector<std::vector<FeedRate>> rates_;  // For each ToR, in order of destination.
   std::vector<Rate> levels_;                  // The most that each ToR's servers bring for one destination.
