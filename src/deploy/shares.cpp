@@ -63,6 +63,15 @@ Result<> copy_into_share(const fs::path& from, const fs::path& to, mode_t mode) 
   return write_into_share(HELIO_TRY(read_whole_file(from)), to, mode);
 }
 
+// Gives the share the very file that `twin`, another share, has. False if it must be written instead: there
+// is no twin, or the file system has no hard links, or no more for that file.
+bool link_into_share(const fs::path& twin, const fs::path& to) {
+  if (twin.empty()) return false;
+  const fs::path draft = to.native() + std::string(kUnfinishedSuffix);
+  unlink(draft.c_str());
+  return link((twin / to.filename()).c_str(), draft.c_str()) == 0 && rename(draft.c_str(), to.c_str()) == 0;
+}
+
 // A list of fibres may be in a file anywhere on this machine, so a share gets them written in place.
 Result<std::string> fabric_for_shares(const Cluster& cluster) {
   if (cluster.site->fabric.demand_aware.cabling.own) return to_toml(cluster.site->fabric);
@@ -85,7 +94,7 @@ std::string abridged_roster(Roster without_hosts, std::span<const Member> hosts)
 }
 
 Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names,
-                     std::string_view fabric, std::string_view roster) {
+                     std::string_view fabric, std::string_view roster, const fs::path& twin) {
   const fs::path credentials = Cluster{.folder = folder}.credentials();
   for (const fs::path& made : {folder, credentials, folder / kFoundingFolderName})
     HELIO_TRY(make_share_folder(made));
@@ -102,11 +111,13 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
     HELIO_TRY(copy_into_share(cluster.credentials() / name, credentials / name,
                               name == authority_file({}) ? kPublicFile : kPrivateFile));
   }
-  HELIO_TRY(write_into_share(fabric, folder / Cluster::kFabricFileName, kPublicFile));
+  if (!link_into_share(twin, folder / Cluster::kFabricFileName))
+    HELIO_TRY(write_into_share(fabric, folder / Cluster::kFabricFileName, kPublicFile));
   HELIO_TRY(write_into_share(roster, folder / Cluster::kFileName, kPublicFile));
   for (const std::string_view name : {kDevicesFileName, kTorsFileName, Cluster::kNewMarkName}) {
     if (may_exist(cluster.folder / name)) {
-      HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
+      if (!link_into_share(twin, folder / name))
+        HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
     } else if (unlink((folder / name).c_str()) != 0 && errno != ENOENT) {
       return system_failure("remove", (folder / name).string());
     }
@@ -141,10 +152,16 @@ Result<std::size_t> write_shares(const Cluster& cluster) {
   Roster without_hosts = static_cast<const Roster&>(cluster);
   without_hosts.unabridged_hosts = cluster.count(Role::kTor);
   std::erase_if(without_hosts.members, is_host);
+  // The lists of ToRs, ports and fibres grow with the boxes too, so the boxes' shares have one copy between
+  // them.
+  fs::path last_box;
   for (const auto& [host, share] : shares) {
+    const fs::path folder = shares_folder(cluster) / host;
     const bool abridged = cluster.has_many_boxes() && std::ranges::all_of(share.members, is_host);
-    HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, share.names, fabric,
-                          abridged ? abridged_roster(without_hosts, share.members) : whole_roster));
+    HELIO_TRY(write_share(cluster, folder, share.names, fabric,
+                          abridged ? abridged_roster(without_hosts, share.members) : whole_roster,
+                          abridged ? last_box : fs::path()));
+    if (abridged) last_box = folder;
   }
   return shares.size();
 }

@@ -44,6 +44,21 @@ def test_a_boxs_share_lists_no_other_box_and_says_so_when_that_matters(heliostat
     assert "beyond tor_hosts" in heliostat("status", "--cluster", places["tor:700"], status=2).stderr
 
 
+def test_boxes_have_one_copy_of_a_list_that_grows_with_them(heliostat, places, tmp_path):
+    devices = tmp_path / "heliostat-cluster" / "devices.toml"
+    boxes = [share for share in set(places.values()) if len(hosts_in(share)) == 1]
+    assert len(boxes) > 1000
+    for port in (9339, 9340):
+        devices.write_text(f'version = 1\n[[device]]\nspine = 48\naddress = "127.0.0.1:{port}"\n'
+                           '[[device]]\nspine = 49\naddress = "127.0.0.1:9341"\n')
+        heliostat("cluster", "split")
+        assert {(share / "devices.toml").read_text() for share in places.values()} == {devices.read_text()}
+        assert len({(share / "devices.toml").stat().st_ino for share in boxes} - {devices.stat().st_ino}) == 1
+    devices.unlink()
+    heliostat("cluster", "split")
+    assert not [share for share in places.values() if list(share.glob("devices.toml*"))]
+
+
 def test_status_and_explain_hear_of_boxes_whose_addresses_they_lack(binary, places, tmp_path):
     def read_from(name, *words):
         done = subprocess.run([binary, *words, "--json", "--cluster", places[name]], capture_output=True)
