@@ -49,6 +49,22 @@ TEST(Grain, AHostThatIsBehindSendsFewerFramesOfTheSameBytesUntilItHasCaughtUp) {
   EXPECT_EQ(rig.dark_link_packets(), 0);
 }
 
+TEST(Grain, ASmallHostOfALargeFabricDoesTheSame) {
+  constexpr int kManyTors = 1024;
+  std::vector<TraceRow> rows;
+  for (int src = 0; src < 32; ++src) {
+    rows.push_back(stream(src, kAllTors, gbps(240), 240ms));
+    rows.push_back(stream(src, src + 500, gbps(200), 240ms));
+  }
+  Rig rig(fabric_of(kManyTors, 4, 8), rows, kManyTors / 32);
+  run_haltingly(rig, 0ms, 30ms, 1ms);
+  const std::size_t prompt = run_haltingly(rig, 30ms, 90ms, 1ms);
+  run_haltingly(rig, 90ms, 120ms, 30ms);
+  EXPECT_LT(run_haltingly(rig, 120ms, 240ms, 30ms), prompt);
+  rig.drain();
+  EXPECT_EQ(rig.delivered(), rig.offered());
+}
+
 TEST(Grain, ACircuitReleasedWhileBehindCarriesAllThatHadArrived) {
   Rig rig(fabric_of(kTors, 4, 8), {stream(0, 200, gbps(80), 100ms)}, 2);
   rig.connect(0, 0, 200);

@@ -14,7 +14,7 @@ class Grain {
       : period_(site.fabric.data_plane.frame_period),
         tolerated_lag_(site.fabric.data_plane.longest_step() + site.fabric.data_plane.arrival_notice),
         steady_periods_(within_longest_frame(steady_periods(site))),
-        most_periods_(site.layout.tors_of(host).size() < kLeastTors ? 1 : within_longest_frame(kMostPeriods)),
+        most_periods_(has_little_work(site, host) ? 1 : within_longest_frame(kMostPeriods)),
         // Small fabrics have fewer relays to even out the load, and can afford less than a link's worth.
         piece_(site.fabric.link * period_ /
                static_cast<std::int64_t>(std::clamp<std::size_t>(1024 / site.fabric.tors, 1, 8))) {}
@@ -49,10 +49,17 @@ class Grain {
   }
 
  private:
-  static constexpr std::size_t kLeastTors = 64;  // A host of fewer has nothing to gain.
   static constexpr std::int64_t kMostPeriods = 8;
   static constexpr std::int64_t kTrickleFrames = 8;
   static constexpr Duration kLongestFrame = 100ms;
+
+  // Such a host has nothing to gain. In a large fabric even a few ToRs send to every other host, and many
+  // such hosts share the gateways and spines.
+  static bool has_little_work(const Site& site, HostId host) {
+    constexpr std::size_t kManyOwnTors = 64;
+    constexpr std::size_t kManyTors = 1024;
+    return site.layout.tors_of(host).size() < kManyOwnTors && site.fabric.tors < kManyTors;
+  }
 
   [[nodiscard]] std::int64_t within_longest_frame(std::int64_t periods) const {
     return std::clamp<std::int64_t>(kLongestFrame / period_, 1, periods);
