@@ -7,7 +7,7 @@ pytestmark = pytest.mark.cores(8)
 
 
 def test_a_cluster_with_gateways_keeps_every_promise(binary, tmp_path):
-    episodes = "gateway spine gateway host leader_mid_rollout stalls".split()
+    episodes = "gateway spine gateway host leader_mid_rollout stalls long_stalls".split()
     recorded = record(binary, tmp_path / "out", "--with", "gateways", "--round-seconds", 25, "--episodes", *episodes)
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}

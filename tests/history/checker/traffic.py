@@ -21,6 +21,8 @@ FAULT_CAUSES = ("lease_expired", "switch_down", "tor_down", "link_lost", "no_rou
 PORT_CAUSES = {"flapping": "switch_down", "losing packets": "link_lost"}
 # A shorter pause is well within `quiet_after_ms`, so it only delays traffic, and excuses no loss.
 HARMLESS_PAUSE_S = 0.1
+# A shorter one is well within a lease. It can put a path out of use, but what was sent into it still arrives.
+LOSSLESS_PAUSE_S = 0.5
 
 
 @check(1)
@@ -302,12 +304,12 @@ def deaths_charged(history):
 
 @check(5, timed=True)
 def drops_have_cause(history):
-    """While no switch or host is hit, all bytes are accepted and only full buffers and bad ports drop any.
+    """While switches and hosts at most pause briefly, all bytes are accepted and only full buffers and bad ports drop.
 
     A bad port drops at most its share of what its circuits can have carried while it was bad.
     """
     for replay in history.answered("replay"):
-        disturbed = history.disturbed(replay["start"] - RECONNECT_S, replay["end"], shortest_pause_s=HARMLESS_PAUSE_S)
+        disturbed = history.disturbed(replay["start"] - RECONNECT_S, replay["end"], shortest_pause_s=LOSSLESS_PAUSE_S)
         if not any(node.startswith(("tor", "switch", "gateway")) for node in disturbed):
             counts = replay["reply"]["bytes"]
             most = dict.fromkeys(FAULT_CAUSES, 0)

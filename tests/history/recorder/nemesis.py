@@ -22,6 +22,7 @@ EPISODES = (
     "hand_over",
     "hiccups",
     "stalls",
+    "long_stalls",
     "majority_returns",
     "forgetful_majority",
     "power_cut",
@@ -169,6 +170,16 @@ class Nemesis:
                 time.sleep(self._rng.uniform(0.005, 0.06))
                 self._mend()
                 time.sleep(self._rng.uniform(0, 0.1))
+
+    def long_stalls(self):
+        """Pauses one node of every role in turn, three times running, for about as long as it takes to be avoided."""
+        roles = [self._cluster.named(role) for role in ("collector", "switch", "tor", "gateway")]
+        for name in [self._leader(), *map(self._rng.choice, filter(None, roles))]:
+            for _ in range(3):
+                self._break(name, "pause")
+                time.sleep(self._rng.uniform(0.1, 0.4))
+                self._mend()
+                time.sleep(self._rng.uniform(0.02, 0.2))
 
     def replace_replica(self):
         self._add(self._rng.choice(self._spares()))
