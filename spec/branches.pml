@@ -5,6 +5,9 @@
  * Checked: a follower ends with its leader's very entries; a leader holds every write that was acknowledged since the
  * copies were put back; and a leader never takes a switch's epoch for one of its own log unless it is.
  *
+ * A real log lists only its last branches, so it cannot compare itself with one that is far behind. A voter that can see
+ * both may then say that the older is only the start of the newer. That is checked too: its word is never wrong.
+ *
  * A unanimous election starts a branch, named by the entry that opens its term. An election, its entry and the commit of
  * that entry are one step here; restart.pml has them apart.
  *
@@ -147,7 +150,16 @@ inline verify_switch() {
   }
 }
 
-#define STEPS(r, a, b) elect(r, a) :: elect(r, b) :: elect_unanimously(r, a, b) :: catch_up(r)
+/* b's log is the start of v's, and a has a branch of v's that b lacks. */
+#ifdef ANY_SHARED_BRANCH_LINKS
+#define LINKS(v, a, b) ((BRANCHES(v) & holds[a] & ~holds[b]) != 0)
+#else
+#define LINKS(v, a, b) ((holds[b] & ~holds[v]) == 0 && (BRANCHES(v) & holds[a] & ~holds[b]) != 0)
+#endif
+
+inline link(v, a, b) { d_step { LINKS(v, a, b); assert((holds[b] & ~holds[a]) == 0) } }
+
+#define STEPS(r, a, b) elect(r, a) :: elect(r, b) :: elect_unanimously(r, a, b) :: catch_up(r) :: link(r, a, b) :: link(r, b, a)
 
 active proctype cluster() {
 end:
