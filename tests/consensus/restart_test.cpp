@@ -125,6 +125,35 @@ TEST_F(Five, AForcedResumeKeepsTheBestSurvivingLogWhicheverReplicaIsAsked) {
   EXPECT_THAT(history(4).payloads, ElementsAre("a"));
 }
 
+// The parameter is the number of power cuts that the old disk has missed, before the last two.
+class ThreeBesideAnOldDisk : public Three, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void cut_power() {
+    for (const int id : {0, 1, 2}) restart(id);
+    ASSERT_TRUE(settle());
+  }
+};
+
+// Bug 5161. One more branch can put the old disk out of one voter's sight, and not of the other's.
+TEST_P(ThreeBesideAnOldDisk, ResumeThoughOneLacksTheLastElection) {
+  ASSERT_TRUE(commit("first") && settle());
+  const DiskImage old = machine(2).disk;
+  for (std::size_t cut = 0; cut < GetParam(); ++cut) cut_power();
+  ASSERT_TRUE(commit("last") && settle());
+  const DiskImage before_last_election = machine(1).disk;
+  cut_power();
+
+  restart(0);
+  restart_with(1, before_last_election);
+  restart_with(2, old);
+
+  ASSERT_TRUE(settle());
+  for (const int id : {0, 1, 2}) EXPECT_THAT(history(id).payloads, ElementsAre("first", "last"));
+}
+
+INSTANTIATE_TEST_SUITE_P(OfAnyAge, ThreeBesideAnOldDisk,
+                         testing::Range<std::size_t>(0, Branches::kMostKept + 2));
+
 // The parameter is the KiB that the log holds. The larger is sent as a snapshot, and the other in parts.
 class ThreeAfterManyPowerCuts : public Three, public testing::WithParamInterface<int> {
  protected:

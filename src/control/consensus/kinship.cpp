@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "protocol/generation.h"
 
 namespace heliostat {
@@ -117,6 +119,15 @@ LogIndex fork_between(const Ancestry& one, const Ancestry& other) {
 bool has_branched_from(const Ancestry& log, const Ancestry& other) {
   return other.last.index >= fork_between(log, other) &&
          log.branches.first_lacked_by(other.branches) <= log.branches_committed;
+}
+
+bool shows_as_start(const Ancestry& witness, const Ancestry& earlier, const Ancestry& later) {
+  const auto leads_on_to_later = [&](const std::optional<Branch>& branch) {
+    return branch && earlier.branches.lacks(*branch) &&
+           std::ranges::count(later.branches.newest_first, branch) > 0;
+  };
+  return earlier.last.index < fork_between(witness, earlier) &&
+         std::ranges::any_of(witness.branches.newest_first, leads_on_to_later);
 }
 
 Ancestry ancestry_of(const RaftLog& log, LogId settled, LogIndex commit) {

@@ -24,6 +24,9 @@ Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs, LogIn
 LogIndex fork_between(const Ancestry& one, const Ancestry& other);
 // Whether `log` has a committed branch that `other` lacks, and `other` has gone on without it.
 bool has_branched_from(const Ancestry& log, const Ancestry& other);
+// Whether `witness` shows that `earlier` is only the start of `later`, which may list too few branches to see
+// that itself.
+bool shows_as_start(const Ancestry& witness, const Ancestry& earlier, const Ancestry& later);
 
 // Whether `other` holds a committed change of voters that `stale` lacks, in the same log and generation. Then
 // `stale` can lead only voters that have been replaced.

@@ -64,8 +64,11 @@ Kinship Raft::settle_fork(ReplicaId from, const RaftMessage& message) const {
   for (const ReplicaId id : (log_.members().electorate() - ours - theirs).ids()) {
     const Peer& voter = peers_[id.value];
     if (std::max(voter.heard_at, voter.contradicted_at) < pacer_.recently()) continue;
-    const bool left_ours = has_branched_from(voter.ancestry, own);
-    if (left_ours != has_branched_from(voter.ancestry, message.ancestry)) (left_ours ? theirs : ours).add(id);
+    const auto has_left = [&](const Ancestry& one, const Ancestry& other) {
+      return has_branched_from(voter.ancestry, one) || shows_as_start(voter.ancestry, one, other);
+    };
+    const bool left_ours = has_left(own, message.ancestry);
+    if (left_ours != has_left(message.ancestry, own)) (left_ours ? theirs : ours).add(id);
   }
   if (log_.members().has_majority(ours)) return Kinship::kPrevails;
   return log_.members().has_majority(theirs) ? Kinship::kGivesWay : Kinship::kForked;
