@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/random.h"
 #include "control/controller/requests/fibre_count.h"
+#include "control/planner/board/port_table.h"
 #include "fabric/fabric_file.h"
 
 namespace heliostat {
@@ -56,6 +58,53 @@ class Equipment {
 
 constexpr auto to = Equipment::to;
 constexpr auto on = Equipment::on;
+
+// The leader's record and the planner's follow the same random changes, with some circuits that must stay.
+TEST(Equipment, TheLeaderAndThePlannerTakeTheSameCircuits) {
+  using planning::CrossConnect, planning::PortTable, planning::Worth;
+  using planning::kEmpty, planning::kLeastTraffic, planning::kLocked, planning::receiver, planning::sender;
+  const std::function<Worth(CrossConnect)> price = [](CrossConnect circuit) {
+    const auto [low, high] = std::minmax(circuit.src.value, circuit.dst.value);
+    return (low + high) % 5 == 0 ? kLocked : kLeastTraffic + (low * 16) + high;
+  };
+  const FibrePrice leaders_price = [&](const Circuit& circuit) {
+    const Worth worth = price({0, circuit.src, circuit.dst});
+    return worth < kLocked ? std::optional(Rate(worth)) : std::nullopt;
+  };
+  for (const std::string_view keys :
+       {"ports = 8", "ports = 6", "ports = 8\nduplex = true", "ports = 6\nduplex = true"}) {
+    const Equipment equipment(keys);
+    FibreCount leader(equipment.site);
+    PortTable planner(equipment.site.fabric);
+    const auto set = [&](CrossConnect half, bool made) {
+      planner.set(sender(half.src), 0, made ? half.dst : kNoTor, kEmpty);
+      planner.set(receiver(half.dst), 0, made ? half.src : kNoTor, kEmpty);
+    };
+    Random random(1);
+    int evictions = 0;
+    for (int step = 0; step < 2000; ++step) {
+      const CrossConnect circuit{0, TorId(random.below(16)), TorId(random.below(16))};
+      if (circuit.src == circuit.dst || planner.has(circuit)) continue;
+      const Change change = to(circuit.src.value, circuit.dst.value);
+      const PortTable::Fibres fibres = planner.fibres_for(circuit, &price);
+      const FibreCount::Displaced gone = leader.make({&change, 1}, leaders_price);
+      ASSERT_EQ(gone.has_value(), fibres.cost < kLocked) << keys << ", step " << step;
+      if (!gone) continue;
+      PortTable::Displaced going = planner.at_ports_of(circuit);
+      for (const CrossConnect old : fibres.evicted)
+        std::ranges::copy(planner.halves(old), std::back_inserter(going));
+      std::vector<Circuit> expected;
+      for (const CrossConnect old : going) {
+        expected.push_back(on(old.src.value, old.dst.value));
+        set(old, false);
+      }
+      ASSERT_THAT(*gone, testing::UnorderedElementsAreArray(expected)) << keys << ", step " << step;
+      for (const CrossConnect half : planner.halves(circuit)) set(half, true);
+      evictions += fibres.evicted.empty() ? 0 : 1;
+    }
+    EXPECT_GT(evictions, 0) << keys;
+  }
+}
 
 TEST(Equipment, ACircuitThatNoFibreCarriesIsRefusedByName) {
   const Equipment pods("ports = 8\ncabling = 'pods'");

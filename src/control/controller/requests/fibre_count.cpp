@@ -10,16 +10,22 @@ FibreCount::FibreCount(const Site& site)
       wiring_(site.fabric),
       bundles_(site.cabling.bundle_count()),
       neighbours_(site.cabling.plain() ? 0 : site.fabric.tors * site.fabric.demand_aware.spines) {
-  for (const BundleId id : bundles_.ids())
-    bundles_[id].working = static_cast<std::uint32_t>(site.cabling.capacity(id));
+  for (const BundleId id : bundles_.ids()) bundles_[id].working = static_cast<int>(site.cabling.capacity(id));
 }
 
 void FibreCount::set_failed(std::span<const FailedFibres> failed) {
   for (const auto& [id, count] : failed) {
     if (id.value >= bundles_.size()) continue;  // The switch was started with another cabling.
-    const auto all = static_cast<std::uint32_t>(site_->cabling.capacity(id));
-    bundles_[id].working = all - std::min<std::uint32_t>(count, all);
+    const std::size_t all = site_->cabling.capacity(id);
+    bundles_[id].working = static_cast<int>(all - std::min<std::size_t>(count, all));
   }
+}
+
+FibreNeed FibreCount::need_of(const Circuit& circuit) const {
+  const Cabling& cabling = site_->cabling;
+  const auto [spine, src, dst] = circuit;
+  return {cabling.bundle(circuit),
+          site_->fabric.demand_aware.duplex ? std::optional(cabling.bundle(spine, dst, src)) : std::nullopt};
 }
 
 void FibreCount::connect(const Circuit& circuit) {
@@ -97,19 +103,21 @@ FibreCount::Displaced FibreCount::try_changes(std::span<const Change> changes, c
     if (site_->fabric.demand_aware.duplex) made.push_back({spine, dst, src});
   }
   std::ranges::sort(made);
+  const auto evict_cheapest = [&](BundleId full) {
+    std::optional<std::pair<Rate, Circuit>> cheapest;
+    for (const Circuit& other : circuits_in(full)) {
+      const std::optional<Rate> cost = std::ranges::binary_search(made, other) ? std::nullopt : price(other);
+      if (cost && (!cheapest || std::pair(*cost, other) < *cheapest)) cheapest = {*cost, other};
+    }
+    if (cheapest) apply({cheapest->second.spine, cheapest->second.src, kNoTor});
+    return cheapest.has_value();
+  };
   for (const Change& change : changes) {
     const Circuit circuit{change.spine, change.src, change.dst};
     if (change.dst == kNoTor || !wiring_.has(circuit)) continue;
-    while (const std::optional<BundleId> full = overfull_bundle(circuit)) {
-      std::optional<std::pair<Rate, Circuit>> cheapest;
-      for (const Circuit& other : circuits_in(*full)) {
-        const std::optional<Rate> cost =
-            std::ranges::binary_search(made, other) ? std::nullopt : price(other);
-        if (cost && (!cheapest || std::pair(*cost, other) < *cheapest)) cheapest = {*cost, other};
-      }
-      if (!cheapest) return std::unexpected(change);
-      apply({change.spine, cheapest->second.src, kNoTor});
-    }
+    const FibreNeed own = need_of(circuit);
+    if (!own.make_room([&](BundleId id) { return free_in(id) + own.fibres_in(id); }, evict_cheapest))
+      return std::unexpected(change);
   }
   return gone_in_trial();
 }
@@ -136,45 +144,28 @@ bool FibreCount::has_ports_for(const Circuit& circuit) const {
 }
 
 bool FibreCount::has_room_for(const Circuit& circuit) const {
-  if (!has_ports_for(circuit)) return false;
-  const Bundle& out = bundles_[site_->cabling.bundle(circuit)];
-  if (out.taken >= out.working) return false;
-  if (!site_->fabric.demand_aware.duplex) return true;
-  const Bundle& back = bundles_[site_->cabling.bundle(circuit.spine, circuit.dst, circuit.src)];
-  return back.taken + (&back == &out ? 1 : 0) < back.working;
+  return has_ports_for(circuit) && !need_of(circuit).first_short([&](BundleId id) { return free_in(id); });
 }
 
 std::optional<BundleId> FibreCount::overfull_bundle(const Circuit& circuit) const {
-  const Cabling& cabling = site_->cabling;
-  const auto [spine, src, dst] = circuit;
-  const BundleId out = cabling.bundle(circuit);
-  for (const BundleId id : {out, site_->fabric.demand_aware.duplex ? cabling.bundle(spine, dst, src) : out}) {
-    if (bundles_[id].taken > bundles_[id].working) return id;
-  }
-  return std::nullopt;
+  const FibreNeed own = need_of(circuit);
+  return own.first_short([&](BundleId id) { return free_in(id) + own.fibres_in(id); });
 }
 
 std::optional<BundleId> FibreCount::bundle_in_way_of(const Circuit& circuit) const {
-  const Cabling& cabling = site_->cabling;
-  if (cabling.plain()) return std::nullopt;
-  const bool duplex = site_->fabric.demand_aware.duplex;
-  const auto back = [&](const Circuit& half) { return cabling.bundle(half.spine, half.dst, half.src); };
-  for (const BundleId id : {cabling.bundle(circuit), duplex ? back(circuit) : cabling.bundle(circuit)}) {
-    const auto fibres_of = [&](const Circuit& link) {
-      return (cabling.bundle(link) == id ? 1U : 0U) + (duplex && back(link) == id ? 1U : 0U);
-    };
-    std::uint32_t taken = bundles_[id].taken + fibres_of(circuit);
+  if (site_->cabling.plain()) return std::nullopt;
+  return need_of(circuit).first_short([&](BundleId id) {
+    int left = free_in(id);
     for_each_displaced(wiring_, {circuit.spine, circuit.src, circuit.dst},
-                       [&](const Circuit& old) { taken -= fibres_of(old); });
-    if (taken > bundles_[id].working) return id;
-  }
-  return std::nullopt;
+                       [&](const Circuit& old) { left += need_of(old).fibres_in(id); });
+    return left;
+  });
 }
 
 std::vector<Circuit> FibreCount::circuits_in(BundleId bundle) const {
   const SpineId spine = site_->cabling.ends(bundle).spine;
   std::vector<Circuit> circuits;
-  circuits.reserve(bundles_[bundle].taken);
+  circuits.reserve(static_cast<std::size_t>(bundles_[bundle].taken));
   for (TorId src = bundles_[bundle].first; src != kNoTor; src = neighbours_[index_of(spine, src)].after)
     circuits.push_back({spine, src, wiring_[spine].dst_of(src)});
   return circuits;

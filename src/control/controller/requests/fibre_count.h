@@ -3,6 +3,7 @@
 #include <expected>
 #include <functional>
 
+#include "fabric/taken_fibres.h"
 #include "fabric/wiring.h"
 #include "protocol/node.h"
 
@@ -13,8 +14,8 @@ using FibrePrice = std::function<std::optional<Rate>(const Circuit&)>;
 
 // A wiring, and how many fibres of each bundle it takes. That may be more than the bundle has.
 //
-// It is also the one place that says what a change displaces: the circuits on its ports, both halves of their
-// links, and those whose fibres it needs.
+// It also says what a change displaces there: the circuits on its ports, both halves of their links, and
+// those whose fibres it needs.
 class FibreCount {
  public:
   // The circuits that go, sorted and with both halves of each link. Or a change that can get no fibre.
@@ -59,8 +60,8 @@ class FibreCount {
 
  private:
   struct Bundle {
-    std::uint32_t taken = 0;
-    std::uint32_t working = 0;
+    int taken = 0;
+    int working = 0;
     TorId first = kNoTor;  // Its circuits form a list, by their senders.
   };
   struct Neighbours {
@@ -70,6 +71,10 @@ class FibreCount {
 
   [[nodiscard]] std::size_t index_of(SpineId spine, TorId src) const {
     return ((spine.value - wiring_.spines().front().value) * site_->fabric.tors) + src.value;
+  }
+  [[nodiscard]] FibreNeed need_of(const Circuit& circuit) const;
+  [[nodiscard]] int free_in(BundleId bundle) const {
+    return bundles_[bundle].working - bundles_[bundle].taken;
   }
   void connect(const Circuit& circuit);
   void disconnect(const Circuit& circuit);

@@ -45,17 +45,20 @@ PortTable::Displaced PortTable::at_ports_of(CrossConnect circuit) const {
 }
 
 bool PortTable::free_fibres(const auto& wanted, auto& going, Price price, const auto& evict) const {
-  for (const CrossConnect half : wanted) {
-    const BundleId bundle = bundles_->of(half);
-    const auto is_in_bundle = [&](CrossConnect each) { return bundles_->of(each) == bundle; };
-    while (bundles_->free(bundle) + std::ranges::count_if(going, is_in_bundle) <
-           std::ranges::count_if(wanted, is_in_bundle)) {
-      const auto [lightest, cost] = lightest_in(bundle, half.spine, {going.data(), going.size()}, price);
+  return std::ranges::all_of(wanted, [&](CrossConnect half) {
+    const FibreNeed needs = need_of(half);
+    const auto left = [&](BundleId bundle) {
+      const auto is_in_bundle = [&](CrossConnect each) { return bundles_->of(each) == bundle; };
+      return bundles_->free(bundle) + std::ranges::count_if(going, is_in_bundle) -
+             std::ranges::count_if(wanted, is_in_bundle) + needs.fibres_in(bundle);
+    };
+    return needs.make_room(left, [&](BundleId full) {
+      const auto [lightest, cost] = lightest_in(full, half.spine, {going.data(), going.size()}, price);
       if (cost >= kLocked || !evict(lightest, cost)) return false;
       for (const CrossConnect each : halves(lightest)) going.push_back(each);
-    }
-  }
-  return true;
+      return true;
+    });
+  });
 }
 
 [[gnu::noinline]] PortTable::Fibres PortTable::find_fibres(CrossConnect circuit, Price price) const {

@@ -11,6 +11,7 @@
 #include "control/planner/board/bundles.h"
 #include "control/planner/terms/sixteen.h"
 #include "control/planner/terms/terms.h"
+#include "fabric/taken_fibres.h"
 
 namespace heliostat::planning {
 
@@ -210,11 +211,11 @@ class PortTable {
   }
 
   void move_fibre(TorId src, Spine spine, TorId dst);
+  [[nodiscard]] FibreNeed need_of(CrossConnect circuit) const {
+    return {bundles_->of(circuit), duplex_ ? std::optional(bundles_->of(circuit.reversed())) : std::nullopt};
+  }
   [[nodiscard]] bool has_free_fibres(CrossConnect circuit) const {
-    const BundleId there = bundles_->of(circuit);
-    if (!duplex_) return bundles_->free(there) > 0;
-    const BundleId back = bundles_->of(circuit.reversed());
-    return bundles_->free(there) > (there == back ? 1 : 0) && bundles_->free(back) > 0;
+    return !need_of(circuit).first_short([&](BundleId bundle) { return bundles_->free(bundle); });
   }
   // `wanted` and `going` have both halves of each link. Stops if `evict(circuit, cost)` returns false.
   bool free_fibres(const auto& wanted, auto& going, Price price, const auto& evict) const;
