@@ -13,6 +13,8 @@ A model that wrote none of these changes read them, and the verbose log of fault
 
 ## The longer limit (bug 4863)
 
+The doubt was right. [The fault](bugs/4863-a-trial-awaited-traffic-whose-peak-was-forgotten.md) has since been fixed, and the limit restored.
+
 **The manual's upper bounds do add up to more than a second.** A change may wait five leases for its peak, and a trial may then wait for traffic. But that second wait needs a lull, and this seed should have had none by then.
 
 | Time, ms | Seed 4999, with a lease of 112 ms and a window of 60 |

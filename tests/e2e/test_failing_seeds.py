@@ -29,7 +29,7 @@ def test_forced_changes_of_one_schedule_leave_each_other_their_fibres(binary):
     run_seed(binary, 3951)
 
 
-def test_a_trial_awaits_traffic_no_longer_than_its_peaks_last(binary):
+def test_the_end_of_a_trickle_holds_no_trial_up(binary):
     """Bug 4863."""
     run_seed(binary, 4999)
 

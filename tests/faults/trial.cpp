@@ -207,11 +207,7 @@ class Trial {
   // wait for a fibre stops the clock, since it is shown as blocked, and can be forced, only after a second.
   // But it stops it for no longer than that without a stage.
   void await(const std::function<std::string()>& difference) {
-    // A change may wait five leases for a peak to be forgotten, and five more in a trial that meets a lull.
-    // Only the trial of long stalls has leases for which that comes near the usual time.
-    constexpr int kLeasesToConverge = 12;
-    Time deadline = simulator().now() +
-                    std::max<Duration>(kTimeToConverge, kLeasesToConverge * site_.fabric.control.lease);
+    Time deadline = simulator().now() + kTimeToConverge;
     const Time latest = deadline + kLongestWaitForFibres;
     bool unblocking = false;
     std::map<Epoch, Duration> stopped;

@@ -7,7 +7,8 @@ namespace heliostat::planning {
 
 void TrafficHistory::fill(Time now, Rate total) {
   const std::int64_t steps = step_ends_ == kLongAgo ? 1 : std::min(1 + ((now - step_ends_) / step_), kSteps);
-  std::fill(std::shift_left(totals_.begin(), totals_.end(), steps), totals_.end(), total);
+  std::fill(std::shift_left(totals_.begin(), totals_.end(), steps), totals_.end(),
+            total < trickle_ ? Rate() : total);
   step_ends_ = next_multiple(now, step_);
 }
 

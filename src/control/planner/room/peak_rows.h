@@ -74,7 +74,7 @@ class PeakRows {
   const Board& board_;
   Ledger& ledger_;
   DemandPeaks peaks_;
-  TrafficHistory history_{peaks_.span()};
+  TrafficHistory history_{peaks_.span(), board_.fabric().link};
   boost::unordered_flat_map<TorPair, Time> at_stake_;  // With when each last was.
   Time now_ = kLongAgo;
   Time oldest_wait_ = kNever;
