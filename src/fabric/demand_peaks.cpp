@@ -1,6 +1,7 @@
 #include "fabric/demand_peaks.h"
 
 #include <bit>
+#include <ranges>
 
 namespace heliostat {
 namespace {
@@ -14,11 +15,10 @@ constexpr std::size_t kShortestFallList = 32;
 }  // namespace
 
 void DemandPeaks::OfSender::raise(TorId dst, ShortRate rate) {
-  const auto place = std::ranges::lower_bound(pairs, dst, {}, &PairDemand::dst);
-  if (place != pairs.end() && place->dst == dst) {
-    place->rate = std::max(place->rate, rate);
+  if (const auto known = std::ranges::find(pairs, dst, &PairDemand::dst); known != pairs.end()) {
+    known->rate = std::max(known->rate, rate);
   } else {
-    pairs.insert(place, {dst, rate});
+    pairs.insert(pairs.begin(), {dst, rate});
   }
 }
 
@@ -110,7 +110,7 @@ void DemandPeaks::compact(Falls& falls) const {
   list.reserve(falls.compact_at);
 }
 
-// Leaves one fall for each pair.
+// Leaves one fall for each pair, where its first was.
 void DemandPeaks::keep_highest(std::vector<Fall>& falls) const {
   for (const Fall fall : falls) rates_[fall.dst.value] = std::max(rates_[fall.dst.value], fall.rate);
   std::size_t kept = 0;
@@ -128,10 +128,9 @@ DemandPeaks::OfSender DemandPeaks::of(TorId src) const {
   std::vector<Fall> falls;
   for (const Period& period : periods_) {
     peaks.raise({period.totals[src].remainder, period.totals[src].uncarried});
-    falls.insert(falls.end(), period.falls[src].list.begin(), period.falls[src].list.end());
+    falls.insert(falls.end(), period.falls[src].list.rbegin(), period.falls[src].list.rend());
   }
   keep_highest(falls);
-  std::ranges::sort(falls, {}, &Fall::dst);
   peaks.pairs.reserve(falls.size());
   for (const Fall fall : falls) peaks.pairs.push_back({fall.dst, fall.rate});
   return peaks;
@@ -143,7 +142,8 @@ void DemandPeaks::recall(TorId src, const OfSender& peaks) {
   totals = {std::max(totals.remainder, peaks.remainder), std::max(totals.uncarried, peaks.uncarried)};
   // Those are the pairs of a whole span, so they may be more than compact() would leave.
   Falls& falls = periods_.front().falls[src];
-  for (const PairDemand& pair : peaks.pairs) falls.list.push_back({src, pair.dst, pair.rate});
+  for (const PairDemand& pair : std::views::reverse(peaks.pairs))
+    falls.list.push_back({src, pair.dst, pair.rate});
   falls.compact_at = std::max(falls.compact_at, 2 * falls.list.size());
 }
 

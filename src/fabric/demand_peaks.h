@@ -26,13 +26,13 @@ class DemandPeaks {
   static constexpr std::chrono::seconds kSpan{5};
 
   struct OfSender {
-    // Keeps the higher rate.
+    // Keeps the higher rate. A new pair comes first.
     void raise(TorId dst, ShortRate rate);
     void raise(const OfSender& other);
 
     ShortRate remainder;
     ShortRate uncarried;            // What all its pairs sent beyond their circuits, at one time.
-    std::vector<PairDemand> pairs;  // In rising order of `dst`.
+    std::vector<PairDemand> pairs;  // Each once. Those that have fallen most lately come first.
   };
 
   explicit DemandPeaks(const Fabric& fabric);
@@ -104,7 +104,7 @@ class DemandPeaks {
     TorId dst;
     ShortRate rate;
   };
-  // Those of one sender in one period, in no order. A pair may be listed many times.
+  // Those of one sender in one period, mostly oldest first. A pair may be listed many times.
   struct Falls {
     std::vector<Fall> list;
     std::size_t compact_at = 0;

@@ -48,8 +48,24 @@ TEST_F(DemandPeaksTest, RemembersEveryFallWheneverItIsFiled) {
       ASSERT_EQ(peaks_.of(src, dst), rate);
       expected.push_back({dst, rate});
     }
-    ASSERT_EQ(peaks_.of(src).pairs, expected);
+    std::vector<PairDemand> pairs = peaks_.of(src).pairs;
+    std::ranges::sort(pairs, {}, &PairDemand::dst);
+    ASSERT_EQ(pairs, expected);
   }
+}
+
+TEST_F(DemandPeaksTest, ListsTheLatestFallsFirstAndSoDoesACopy) {
+  for (const int dst : {5, 9, 2, 5, 7}) {
+    send(TorId(0), {{TorId(dst), gbps(80)}});
+    wait(400ms);
+  }
+  send(TorId(0), {});
+  std::vector<PairDemand> expected;
+  for (const int dst : {7, 5, 2, 9}) expected.push_back({TorId(dst), gbps(80)});
+  EXPECT_EQ(peaks_.of(TorId(0)).pairs, expected);
+  DemandPeaks copy(fabric_);
+  copy.recall(TorId(0), peaks_.of(TorId(0)));
+  EXPECT_EQ(copy.of(TorId(0)).pairs, expected);
 }
 
 TEST_F(DemandPeaksTest, KeepsTheHeaviestOfTooManyPairs) {

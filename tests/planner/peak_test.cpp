@@ -186,6 +186,56 @@ TEST(Peaks, ADrainLetsACircuitLightThatIsNeededAsARelay) {
   EXPECT_TRUE(rig.has({0, 0, 2}));
 }
 
+// Each ToR sends 40 Gb/s to one other at a time, and has had each as its partner. Then they all pause.
+bool spares_a_switch_after_turns(const std::function<int(int src, int turn)>& partner) {
+  constexpr int kTors = 16;
+  Fabric fabric = two_rotors();
+  fabric.tors = kTors;
+  fabric.statics.spines = fabric.rotors.spines = 3;
+  Rig rig(fabric);
+  for (int turn = 1; turn < kTors; ++turn) {
+    for (const Rate rate : {gbps(40), Rate()}) {
+      for (int src = 0; src < kTors; ++src) {
+        if (const int dst = partner(src, turn); dst != src) rig.demand(src, dst, rate);
+      }
+      rig.run(20ms);
+    }
+  }
+  const Time asked_at = rig.now();
+  rig.restart(SpineId(0));
+  rig.run(1s);
+  const Sparing found = rig.planner().progress().sparing;
+  EXPECT_EQ(found.asked_at, asked_at);
+  return found.senders == 0;
+}
+
+// Bug 4864.
+TEST(EqualPeaks, DoNotMeetAtAReceiverThatNeverHadThemTogether) {
+  EXPECT_TRUE(spares_a_switch_after_turns([](int src, int turn) { return (src + turn) % 16; }));
+}
+
+TEST(EqualPeaks, MeetAtOneThatDid) {
+  EXPECT_FALSE(spares_a_switch_after_turns([](int /*src*/, int turn) { return turn; }));
+}
+
+// Bug 4863. The bursts are so short that the trial would take over three seconds to see enough of them.
+TEST(Peaks, ATrialAwaitsTrafficForAsLongAsTheyLastAndNoLonger) {
+  Fabric fabric = two_rotors();
+  fabric.control.lease = 200ms;  // So peaks last a second.
+  Rig rig(fabric, {{0, 0, 2}});
+  rig.planner().observe(seen::TrialsPossible{true});
+  rig.demand(0, 2, gbps(100));
+  rig.drain({{{.spine = rig.spine(0)}}});
+  for (int report = 1; report < 1000 && rig.has({0, 0, 2}); ++report) {
+    rig.run(10ms);
+    rig.demand(0, 2, report % 60 < 2 ? gbps(100) : Rate());
+    if (const Rests rests = rig.planner().progress().rests)
+      rig.planner().observe(seen::TrialReport{rig.now(), {rests->number}});
+  }
+  EXPECT_GT(rig.now(), Rig::kStart + 1s);
+  EXPECT_LT(rig.now(), Rig::kStart + 1500ms);
+}
+
 // A flow's peak would not fit even with the circuit, and so says nothing of it.
 // Flows send at `peak` once a second, and would only slow down without their circuit.
 bool drain_ends_under_flows(Rate peak) {

@@ -140,8 +140,9 @@ void PeakRows::rebuild(TorId src) {
   constexpr std::int64_t kWorkPerPeak = 3;
   const Row& newest = board_.row(src);
   DemandPeaks::OfSender peaks = peaks_of(src);
-  std::ranges::sort(peaks.pairs, std::greater(),
-                    [](const PairDemand& pair) { return std::pair{pair.rate, pair.dst}; });
+  // Of equal peaks the latest count first, so that all senders add what they sent at about one time. By ToR
+  // number they would all add the same receiver, which they may never have sent to together.
+  std::ranges::stable_sort(peaks.pairs, std::greater(), &PairDemand::rate);
   Row& row = rows_[src];
   row.free_buffer = newest.free_buffer;
   row.remainder = peaks.remainder;
