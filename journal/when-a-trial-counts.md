@@ -78,3 +78,27 @@ On 900 more seeds, from 50000, 9 of 843 cases were left dropping, and 457 of 513
 
 Trying all that fits with no margin ended 7 of 55 of them, which would make 90.4%, and left two fewer of the nine dropping. It was not kept.
 It fails nine tests of changes that are meant to wait, with jobs and beside elections, and each would have had to be rebuilt around heavier traffic.
+
+## Queues that have grown
+
+The trials of circuits remembered that the queues had grown, and those of rerouting drains did not ([3291](bugs/3291-a-pause-passes-a-rotors-trial.md)). Both now use `QueueGrowth`.
+
+The figures are from `bench/search/changes.py --seeds 560` against 0.8.0, which ends 289 of the 527 cases within 4 s and with no loss. Each row leaves the same number dropping, 10. All rows but the first have the fixes of 4863 and 4864.
+
+| Rule | Done of 289 | 3291 | 3312 | Kept |
+|---|---|---|---|---|
+| Before | 286 | Open | Open | |
+| The circuits' rule for both: growth of a window is forgotten after a whole window with no growth, at peak | 273 | Fixed | Open | No |
+| That, for growth of any length. Only the cases that the row above ended were run | About 236 | Fixed | Fixed | No |
+| **Growth of a window is forgotten after a window at peak, whose last third shows none** | 283 | Fixed | Open | Yes |
+| That, for growth of any length ([patch](paths/any-growth-unsettles-a-trial.patch)) | 275 | Fixed | Fixed | No |
+
+The second row waited twice over. Growth is itself measured across a window, so the harmless rise at the start of a burst shows for two thirds of one, and a further window without growth does not fit in a burst of 300 ms.
+But a pause can hide growth only while it is in the window. So one measurement whose whole window was at peak is enough, and the third of a window only guards against noise.
+
+The last row is the simplest rule, and passed the simulated clusters and 600 fault seeds. It lost on the default fabric under `bursts`, where some pair is always below its peak. A harmless drain then takes 5.3 s, against a test's limit of 2.
+
+Two more did not help. Counting growth double mends the test of 3312, but only moves the length of burst that escapes. Remembering growth that is seen during a lull did not even mend the test.
+
+**A wrong guess** was that the strictest rule would be what makes every trial last 5 s once rates vary. That is so already. With 16 ToRs that each send 55 or 70 Gb/s, a drain of their one demand-aware spine takes 5.3 s if the rates vary by 1%, under every rule here.
+With exact rates of 70 it takes 0.3 s, as it does with varying ones of 40. Which condition holds it was not traced.

@@ -6,7 +6,8 @@
 
 **Cause.** By reading: a trial disregards queues that grew for less than its window, as every removal makes them grow for a moment.
 
-**Not tried.** It was found too late to measure what a stricter rule would cost harmless drains.
+**Tried.** [A stricter rule](../when-a-trial-counts.md#queues-that-have-grown) mends the test. But a harmless drain of the default fabric under `bursts` then takes 5.3 s, where `test_a_harmless_drain_ends_under_bursts` allows 2. That test was not loosened, so the rule was not kept.
+The trials of ToRs and of static and rotor parts share the present rule, and so by reading this bug.
 
 **Cost.** None, as it is open.
 

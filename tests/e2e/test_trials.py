@@ -186,11 +186,7 @@ def test_no_trial_forgets_that_the_queues_grew(rehearse, tmp_path, short_ms, gbp
         raise DropsForGood(f"{worst} Gb/s")
 
 
-@pytest.mark.parametrize("pause_ms", [
-    pytest.param(0, id="steady"),
-    pytest.param(300, id="pausing", marks=pytest.mark.xfail(
-        strict=True, raises=DropsForGood, reason="bug 3291: a pause that empties the queues passes the trial")),
-])
+@pytest.mark.parametrize("pause_ms", [0, 300], ids=["steady", "pausing"])
 def test_a_rotors_drain_waits_if_the_queues_grow(rehearse, tmp_path, pause_ms):  # noqa: F811
     bursts = [stream(0, "*", start, end - pause_ms, 190) for start, end in [(0, 5400), (5400, 6700), (6700, 10_500)]]
     inputs = {"fabric": fabric_of(16, 0, 3, 4, "buffer_mib = 2048\n")}

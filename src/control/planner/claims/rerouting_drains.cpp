@@ -47,6 +47,7 @@ void ReroutingDrains::take_over(Time now, const DrainSet& drains, const Reroutin
 
 void ReroutingDrains::begin_watch() {
   watched_ = {};
+  queues_ = {};
   proven_at_ = kNever;
   at_peak_ = IdVector<TorId, Duration>(board_.fabric().tors);
 }
@@ -179,8 +180,13 @@ void ReroutingDrains::hear(Time now, const TrialNews& news, bool weighs_traffic)
       (now < faults_.unsettled_until() || drops_.drops_anyway()))
     return;
   watched_ += time;
-  if ((weighs_traffic && has_seen_peaks(time) && !drops_.queues_grow()) ||
-      watched_ >= window_ + peaks_.span())
+  const bool loaded = weighs_traffic && has_seen_peaks(time);
+  queues_.count({.time = time,
+                 .grow = drops_.queues_grow(),
+                 .weighed = weighs_traffic,
+                 .at_peak = weighs_traffic && peaks_.all_send_at_peak()},
+                window_);
+  if ((loaded && queues_.has_settled()) || watched_ >= window_ + peaks_.span())
     proven_at_ = std::min(proven_at_, now);
   if (now - overflow.age >= proven_at_) verdict_ = {waits_.on_trial, RoomState::kFound};
 }

@@ -6,6 +6,7 @@
 #include "control/planner/rests.h"
 #include "control/planner/room/drop_watch.h"
 #include "control/planner/room/outlook.h"
+#include "control/planner/room/queue_growth.h"
 
 namespace heliostat::planning {
 
@@ -72,7 +73,8 @@ class ReroutingDrains {
   Time proven_at_ = kNever;
   Duration watched_{};                 // In this trial,
   IdVector<TorId, Duration> at_peak_;  // and for how much of that each sender was near its peak.
-  Duration pause_{};                   // After the last failure.
+  QueueGrowth queues_;
+  Duration pause_{};  // After the last failure.
   Time next_trial_ = kLongAgo;
 };
 

@@ -121,6 +121,16 @@ bool PeakRows::in_lull() const {
   return sent < at_peak * 63 / 64;
 }
 
+// The total would not do, as others may fill a pause. Each sender counts, since only the sum of the queues is
+// known, and one's traffic can fill another's. There is no margin, as a slight dip empties a slow queue.
+bool PeakRows::all_send_at_peak() const {
+  return std::ranges::all_of(rows_.ids(), [&](TorId src) {
+    const Row& row = board_.row(src);
+    const auto is_reached = [&](const PairEntry& peak) { return row.find(peak.dst).rate >= peak.rate; };
+    return row.remainder >= rows_[src].remainder && std::ranges::all_of(rows_[src].pairs, is_reached);
+  });
+}
+
 // With the newest row.
 DemandPeaks::OfSender PeakRows::peaks_of(TorId src) const {
   if (!keeps_peaks(src)) return {};

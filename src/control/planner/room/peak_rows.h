@@ -54,6 +54,8 @@ class PeakRows {
   bool misses_traffic(const std::function<bool(TorId)>& counts);
   // Whether the fabric as a whole is offered less than it lately was. Call refresh() first.
   [[nodiscard]] bool in_lull() const;
+  // Whether every pair sends at its peak. Call refresh() first.
+  [[nodiscard]] bool all_send_at_peak() const;
   [[nodiscard]] Time resumed_at() const { return history_.resumed_at(); }
   [[nodiscard]] Duration span() const { return peaks_.span(); }
   // Brings offered() up to date with the rows, and with the circuits as the ledger has booked them.

@@ -168,8 +168,10 @@ void Trials::begin_again(std::span<const SpineId> spines) {
 
 void Trials::count_quiet(Duration time, const TrialNews& news, bool weighs_traffic) {
   if (weighs_traffic) peaks_.refresh();
-  const bool queues_grow = drops_.queues_grow();
-  const bool is_level = !queues_grow && (!weighs_traffic || all_send_at_peak());
+  const QueueGrowth::Report queues{.time = time,
+                                   .grow = drops_.queues_grow(),
+                                   .weighed = weighs_traffic,
+                                   .at_peak = weighs_traffic && peaks_.all_send_at_peak()};
   // Drops begin early in a window. The remainder is for word of them, and needs no traffic.
   const Duration least_loaded = is_wary() ? window_ : window_ / 3;
   const bool awaits_traffic = weighs_traffic && needs_traffic();
@@ -193,13 +195,8 @@ void Trials::count_quiet(Duration time, const TrialNews& news, bool weighs_traff
     // The peaks from before the rest are forgotten by then, so their return is no longer awaited.
     const bool has_outlasted_peaks = now_ >= rest.since + window_ + peaks_.span();
     const bool loaded = rest.loaded >= least_loaded || has_moved_on || has_outlasted_peaks;
-    // A pause empties the queues, and hides their growth until it has left the window. So they have stopped
-    // growing only after a whole window with no pause.
-    if (queues_grow) rest.growing += time;
-    rest.level = is_level ? rest.level + (weighs_traffic ? time : 0s) : Duration();
-    if (rest.level >= window_) rest.growing = {};
-    const bool settled = !queues_grow && rest.growing < window_;
-    const bool proven = (loaded && settled) || now_ >= rest.since + window_ + kLongestTrial;
+    rest.queues.count(queues, window_);
+    const bool proven = (loaded && rest.queues.has_settled()) || now_ >= rest.since + window_ + kLongestTrial;
     if (proven && rest.quiet >= window_) rest.proven_at = std::min(rest.proven_at, now_);
     // Each ToR must have counted its drops until then, and each switch have said that its rests went on.
     if (now_ - std::max(news.overflow.age, news.word_age) < rest.proven_at) continue;
@@ -225,18 +222,6 @@ bool Trials::needs_traffic() {
 
 bool Trials::has_paused(TorPair pair) const {
   return Rate(board_.row(pair.src).find(pair.dst).rate) < peaks_.peak_of(pair) * 3 / 4;
-}
-
-// The total would not do, as others may fill a pause. Each sender counts, since only the sum of the queues is
-// known, and one's traffic can fill another's. There is no margin, as a slight dip empties a slow queue.
-bool Trials::all_send_at_peak() const {
-  const Offered peaks = peaks_.offered();
-  return std::ranges::all_of(board_.rows().ids(), [&](TorId src) {
-    const Row& row = board_.row(src);
-    const auto is_reached = [&](const PairEntry& peak) { return row.find(peak.dst).rate >= peak.rate; };
-    return row.remainder >= peaks.rows[src].remainder &&
-           std::ranges::all_of(peaks.rows[src].pairs, is_reached);
-  });
 }
 
 // Heavy drops elsewhere hide a sender's own in the sum, but not its queues. While those stand, it drops

@@ -8,6 +8,7 @@
 #include "control/planner/rests.h"
 #include "control/planner/room/drop_watch.h"
 #include "control/planner/room/peak_rows.h"
+#include "control/planner/room/queue_growth.h"
 
 namespace heliostat::planning {
 
@@ -79,10 +80,9 @@ class Trials {
     Time asked_at = since;    // Last.
     Time watched_at = since;  // When it last was in force, with every host reporting.
     Duration quiet{};
-    Duration busy{};     // The part of that in which the fabric had its traffic,
-    Duration loaded{};   // and the part of that in which the circuit's pair had too.
-    Duration growing{};  // The part of the quiet time in which the queues grew.
-    Duration level{};    // For how long on end they have not, with all traffic at its peak.
+    Duration busy{};    // The part of that in which the fabric had its traffic,
+    Duration loaded{};  // and the part of that in which the circuit's pair had too.
+    QueueGrowth queues;
     Time proven_at = kNever;
     bool passed = false;
   };
@@ -100,7 +100,6 @@ class Trials {
   void begin_again(std::span<const SpineId> spines);
   void count_quiet(Duration time, const TrialNews& news, bool weighs_traffic);
   [[nodiscard]] bool has_paused(TorPair pair) const;
-  [[nodiscard]] bool all_send_at_peak() const;
   [[nodiscard]] bool starves_a_sender() const;
   void fail();
   void forgive();
