@@ -57,12 +57,13 @@ def around(events, call):
 
 
 def sure_spines(history, drains, pair, shows):
-    """How many spines surely had the pair's ports for jobs: in service, not drained, and in no other circuit."""
+    """How many spines surely had the pair's ports for jobs: in service, not drained, and in no pin or other circuit."""
     span = {"start": shows[0]["start"], "end": shows[-1]["end"]}
     hit = history.disturbed(span["start"] - RECONNECT_S - history.setup.get("slowest_move_s", 0), span["end"])
     drained = [part for part, register in drains.items() if any(write.value for write in register.candidates(span))]
     taken = {spine["spine"] for show in shows for spine in show["reply"]["spines"]
              for src, dst in spine["committed"] if (src == pair[0]) != (dst == pair[1])}
+    taken |= {spine["spine"] for show in shows for spine in show["reply"]["spines"] if pair in spine["pins"]}
     return sum(spine not in taken and f"switch:{spine}" not in hit and not hit & {*map(history.host_of, pair)}
                and not any(covers(part, spine, pair) for part in drained)
                for spine in history.setup["spines"]["demand_aware"])
