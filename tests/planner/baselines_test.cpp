@@ -87,6 +87,19 @@ TEST(Helios, SolvesInBoundedStepsAndStagesOnlyTheWhole) {
   EXPECT_EQ(in_steps.wiring(), at_once.wiring());
 }
 
+// Bug 5065. A step ends once it has used its units, so it overruns them by little.
+TEST(Helios, IsChargedOneAndAHalfStepsForAUnitOfWork) {
+  Fabric fabric = under(Policy::kHelios, 256, 4);
+  fabric.planner.work_per_stage = 2000;
+  Rig rig(fabric);
+  Random random(1);
+  add_random_demand(rig, random, 1500, gbps(50), gbps(100));
+  rig.run(fabric.planner.round_offset - 1us);
+  const Time round = Rig::kStart + fabric.planner.round_offset;
+  ASSERT_TRUE(rig.planner().plan(round).stage.changes.empty());
+  EXPECT_THAT(rig.planner().plan(round).work, testing::AllOf(testing::Ge(3000), testing::Le(3600)));
+}
+
 TEST(None, BuildsNothingForDemand) {
   Rig rig(under(Policy::kNone, 4, 2));
   rig.demand(0, 1, gbps(190));

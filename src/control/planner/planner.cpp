@@ -111,7 +111,7 @@ class StagedPlanner final : public Planner {
         !plan.stage.changes.empty() && (plan.stage.blackout || fabric_.planner.by_whole_spines());
     if (board_.rows_wait()) effort.resume_at(now);
     plan.overloaded = board_.rows_wait() || effort.needs_wait;
-    account(effort, kCostOfBoardsWork, plan);
+    account(effort, fabric_.planner.policy == Policy::kHelios ? kCostOfHeliosWork : kCostOfBoardsWork, plan);
     return plan;
   }
   // The other policies plan from all rows at once.

@@ -32,6 +32,8 @@ inline constexpr Duration kTimePerWork = 20ns;
 // no budget counts. Rehearsals charge by these. See journal/rehearsal-costs.md.
 inline constexpr std::int64_t kCostOfBoardsWork = 300;
 inline constexpr std::int64_t kCostOfPlacersWork = 150;
+// `helios` solves for milliseconds on end, so its caches are warm.
+inline constexpr std::int64_t kCostOfHeliosWork = 150;
 
 // What each step costs, as planner_bench measures it.
 inline constexpr std::int64_t kWorkPerRow = 3;
