@@ -12,6 +12,7 @@ constexpr int kSlowSpines = 8;
 constexpr Duration kSlowMove = 200ms;
 constexpr Rate kLoadWithRoom = gbps(1400);
 constexpr Rate kLoadThatRelays = gbps(3400);
+constexpr Rate kLoadThatSwamps = gbps(6000);
 
 Fabric slow_optics_fabric() {
   Fabric fabric = fabric_of(kSlowTors, kSlowSpines);
@@ -24,11 +25,26 @@ class SlowOptics : public testing::Test {
  protected:
   void start(Rate spread, const Fabric& fabric = slow_optics_fabric()) {
     rig_.emplace(fabric);
+    set_spread(spread);
+    rig_->run(3 * kSlowMove);
+    at_start_ = rig_->connections();
+  }
+  void set_spread(Rate spread) {
     std::vector<DemandRow> rows = rig_->rows();
     for (DemandRow& row : rows) row.remainder = spread;
     rig_->report(rows);
-    rig_->run(3 * kSlowMove);
-    at_start_ = rig_->connections();
+  }
+  void announce(int src, int dst, std::uint8_t circuits) {
+    rig_->planner().observe(seen::Expected{{Expectation{TorId(src), TorId(dst), circuits, 100}}});
+  }
+  // How many circuits a new pair has, half a move after it was announced to need most of its sender's ports.
+  std::int64_t first_circuits_of_a_notice(int src) {
+    const int dst = strangers(src, 1).front();
+    announce(src, dst, 6);
+    rig_->run(kSlowMove / 2);
+    const std::int64_t circuits = rig_->circuits(src, dst);
+    announce(src, dst, 0);
+    return circuits;
   }
 
   // ToRs to which `src` has no circuit.
@@ -170,13 +186,71 @@ TEST_F(SlowOptics, AnIdleFabricRisksOnlyAFewMovesAtATime) {
 
 TEST_F(SlowOptics, PortsAreStillLitAgainLongAfterTheTrafficHasEnded) {
   start(kLoadThatRelays);
-  std::vector<DemandRow> rows = rig_->rows();
-  for (DemandRow& row : rows) row.remainder = Rate();
-  rig_->report(rows);
+  set_spread(Rate());
   rig_->run(30s);
   rig_->target({{0, 0, strangers(0, 1).front()}});
   rig_->run(8 * kSlowMove);
   EXPECT_TRUE(is_all_lit());
+}
+
+// Bug 5061.
+TEST_F(SlowOptics, AnAnnouncedPairGetsAllItsCircuitsAtOnceWhereNoRelaysAreNeeded) {
+  start(kLoadWithRoom);
+  rig_->run(6 * kSlowMove);
+  EXPECT_EQ(first_circuits_of_a_notice(0), 6);
+}
+
+TEST_F(SlowOptics, SoDoesOneWhoseTrafficHasBegun) {
+  start(kLoadWithRoom);
+  rig_->run(6 * kSlowMove);
+  const int dst = strangers(0, 1).front();
+  announce(0, dst, 3);
+  rig_->demand(0, dst, gbps(300));
+  rig_->run(kSlowMove / 2);
+  EXPECT_EQ(rig_->circuits(0, dst), 3);
+}
+
+// Bug 5062.
+TEST_F(SlowOptics, InALullANoticeMovesOnePortAtATime) {
+  start(kLoadWithRoom);
+  EXPECT_EQ(first_circuits_of_a_notice(0), 1) << "the planner has not watched for long enough";
+  set_spread(kLoadThatSwamps);
+  rig_->run(10 * kSlowMove);
+  set_spread(kLoadWithRoom);
+  rig_->run(10 * kSlowMove);
+  EXPECT_EQ(first_circuits_of_a_notice(10), 1);
+  rig_->run(20 * kSlowMove);
+  EXPECT_EQ(first_circuits_of_a_notice(20), 6);
+}
+
+// Bug 5063.
+TEST_F(SlowOptics, LastingTrafficThatSwampsTheRelaysGetsItsCircuitsAtOnce) {
+  start(kLoadThatSwamps);
+  const std::vector<int> peers = strangers(0, 3);
+  for (const int dst : peers) rig_->demand(0, dst, gbps(200));
+  rig_->run(kSlowMove / 2);
+  for (const int dst : peers) EXPECT_EQ(rig_->circuits(0, dst), 2);
+}
+
+// Bug 5066.
+TEST_F(SlowOptics, ASenderWhoseQueuesStandDoesNotWaitLongerForFurtherCircuits) {
+  start(kLoadWithRoom);
+  const int dst = strangers(0, 1).front();
+  rig_->demand(0, dst, gbps(300));
+  rig_->run(2 * kSlowMove);
+  DemandRow row = rig_->rows()[0];
+  row.congested = true;
+  rig_->report(row);
+  rig_->run(6 * kSlowMove);
+  EXPECT_EQ(rig_->circuits(0, dst), 3);
+}
+
+TEST_F(SlowOptics, BriefTrafficThatSwampsThemStopsMovingAnything) {
+  start(kLoadThatSwamps);
+  play_hot_spots(4, kSlowMove);
+  const std::size_t before = moves();
+  play_hot_spots(20, kSlowMove);
+  EXPECT_EQ(moves(), before);
 }
 
 // The fabric file says 10 ms. Lone hot pairs come one after another, so that each move is timed.
@@ -198,9 +272,7 @@ TEST_F(OpticsSlowerThanStated, CountAsSlowOnceTheSwitchesHaveFoundThemSo) {
   play_slowly(true);
   EXPECT_TRUE(is_all_lit());
   const std::size_t before = moves();
-  std::vector<DemandRow> rows = rig_->rows();
-  for (DemandRow& row : rows) row.remainder = kLoadThatRelays;
-  rig_->report(rows);
+  set_spread(kLoadThatRelays);
   rig_->demand(0, strangers(0, 1).front(), gbps(100));
   rig_->run(3 * kSlowMove);
   EXPECT_EQ(moves(), before);

@@ -148,8 +148,7 @@ inline bool Auction::fit(Need need, Effort& effort) {
   if (now_lacks.worth == 0) return ledger_.offer_again(need.pair);
   if (now_lacks.worth < need.worth - (need.worth / kPriceSteps)) return offer(now_lacks);
   need = now_lacks;
-  if (const Time chance = slow_moves_.first_chance(need); effort.now < chance)
-    return look_again(chance, need.pair);
+  if (effort.now < slow_moves_.first_chance(need)) return look_again(slow_moves_.next_look(need), need.pair);
   const Time since = ledger_.since(need.pair);
   const std::optional<Proposal> proposal = propose(effort.now, need, since);
   effort.work += kWorkPerSearchStep * search_.take_steps();

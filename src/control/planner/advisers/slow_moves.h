@@ -8,7 +8,9 @@ namespace heliostat::planning {
 // On slow optics every port is kept lit, and ToRs relay over whichever circuits have room. No port is free
 // then: a move takes two relaying circuits dark for longer than any buffer lasts, and many needs are over
 // before their circuits light. So a need must be likely to outlast several moves, and a side gives up its
-// ports a few at a time. On quick optics this holds nothing back. See journal/slow-optics.md.
+// ports a few at a time. Neither holds where relays are of no use: for expected traffic on a fabric that has
+// room without them, and for lasting traffic that swamps them. On quick optics this holds nothing back. See
+// journal/slow-optics.md.
 class SlowMoves {
  public:
   // The arguments outlive this.
@@ -26,7 +28,9 @@ class SlowMoves {
   void note_made(Need need);
   // Until then that does not hold, so there is no point in searching for a move.
   [[nodiscard]] Time first_chance(Need need) const;
-  // When it is worth asking again.
+  // When to ask that again. The load around a new need, and the harm that it does, show only later.
+  [[nodiscard]] Time next_look(Need need) const;
+  // When it is worth asking again for a turn.
   [[nodiscard]] Time next_turn() const;
 
  private:
@@ -37,6 +41,11 @@ class SlowMoves {
 
   [[nodiscard]] bool is_slow() const { return ledger_.bars().has_slow_optics(); }
   [[nodiscard]] Duration move_time() const { return board_.move_time(); }
+  [[nodiscard]] bool is_foreseen_with_room(Need need) const;
+  [[nodiscard]] bool is_swamped(Need need) const;
+  [[nodiscard]] bool has_turn(std::span<const CrossConnect> move, std::int64_t most_ports) const;
+  [[nodiscard]] bool has_turn(Need need, std::span<const CrossConnect> move) const;
+  [[nodiscard]] Time settled_at(Need need) const;
   [[nodiscard]] Time pays_from(Need need) const;
   [[nodiscard]] Time may_risk_from() const;
   [[nodiscard]] Moving moving_at(Side side) const;

@@ -104,14 +104,15 @@ std::int64_t Bars::own_fill(Side side, const Loads& loads, std::int64_t usable_p
 }
 
 // By the newest loads, which the bars may not have followed yet.
-std::int64_t Bars::percent_full(Side side, const Loads& loads, Rate there, Rate in_all) const {
+std::int64_t Bars::percent_full(Side side, const Loads& loads, Rate there, Rate in_all, Rate relays) const {
   const std::int64_t tors = std::ssize(expecting_);
   const Rate relayed = (loads.total_detoured + in_all) / tors;
   const Rate remainder = loads.total_remainder / tors;
   const Rate spread = sends(side) ? Rate(loads.senders[tor_of(side)].remainder) : remainder;
   const Rate own = relayed + spread + loads.unplanned[side] + there;
   const Rate shared = relayed + remainder + ((loads.total_unplanned + in_all) / tors);
-  return std::max(fill_of(own, paths_at(tor_of(side))), fill_of(shared, rotor_hops_)) * 100 / kFull;
+  const auto percent = [&](Rate load, Rate paths) { return load * 100 / std::max(paths + relays, Rate(1)); };
+  return std::max(percent(own, paths_at(tor_of(side))), percent(shared, rotor_hops_));
 }
 
 bool Bars::is_overfull(Side side, const Loads& loads) const {
@@ -158,6 +159,10 @@ void Bars::note_dark(Rate dark, Effort& effort) {
     return;
   for (const Side side : short_for_.ids()) set_short(side, std::max(short_for_[side], seconds_short_));
   effort.work += std::ssize(short_for_) / kSendersPerWork;
+}
+
+bool Bars::overflows_without_circuits(Rate named, Rate remainder) const {
+  return (remainder + named * 2) / std::ssize(expecting_) > rotor_hops_ * kUsablePercent / 100;
 }
 
 bool Bars::overflows_while_dark(TorId src, Rate dark, Rate remainder) const {

@@ -31,8 +31,10 @@ class Bars {
   // By how much it would overfill them, if `more` of its traffic had no circuit.
   [[nodiscard]] Rate overflow(Side side, const Loads& loads, Rate more) const;
   // How full the other paths are at the side or in the whole fabric, whichever is more. Beside the loads,
-  // they carry the traffic that waits for dark circuits `there` and `in_all`.
-  [[nodiscard]] std::int64_t percent_full(Side side, const Loads& loads, Rate there, Rate in_all) const;
+  // they carry the traffic that waits for dark circuits `there` and `in_all`. Circuits that can relay so much
+  // at each ToR count among them.
+  [[nodiscard]] std::int64_t percent_full(Side side, const Loads& loads, Rate there, Rate in_all,
+                                          Rate relays = {}) const;
   // Overfull sides whose load may have changed. The reader removes them.
   [[nodiscard]] WorkList<Side>& overfull() { return overfull_; }
 
@@ -57,6 +59,8 @@ class Bars {
   // What a ToR sends to named pairs on average, with circuits or without. If all of those move at once, each
   // ToR relays as much for the others.
   void note_named(Rate mean) { mean_named_ = mean; }
+  // Whether the fabric's other paths could not take so much traffic, in all, if no circuit were lit.
+  [[nodiscard]] bool overflows_without_circuits(Rate named, Rate remainder) const;
   // Whether a sender's other paths could not take its traffic while `dark` of it waits for circuits.
   [[nodiscard]] bool overflows_while_dark(TorId src, Rate dark, Rate remainder) const;
   // The sides that have begun or ceased to be. The reader removes them.

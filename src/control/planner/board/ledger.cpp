@@ -17,6 +17,7 @@ Ledger::Ledger(Board& board)
       direct_(PacketPaths(board.parts().for_planning()).direct),
       loads_(board.fabric().tors),
       bars_(board.fabric(), board.parts().for_planning()),
+      needs_relays_until_(2 * board.fabric().tors, kLongAgo),
       hold_down_(board.fabric()),
       margins_(board.fabric()),
       returns_(board.fabric()),
@@ -250,9 +251,30 @@ void Ledger::catch_up(Effort& effort) {
   effort.work += all.work;
 }
 
+// Load comes in phases, so one that needed relays is remembered through the lull after it. The first traffic
+// that a planner hears may be such a lull, so it is watched for a few moves.
+void Ledger::watch_need_for_relays(Time now) {
+  constexpr int kMovesWatched = 8;
+  const Duration watched = kMovesWatched * board_.move_time();
+  const Time forgotten = now + 2s + (2 * watched);
+  if (all_need_relays_until_ == kLongAgo && board_.total_traffic() > Rate())
+    all_need_relays_until_ = now + watched;
+  if (bars_.overflows_without_circuits(board_.total_traffic() - loads_.total_remainder,
+                                       loads_.total_remainder))
+    all_need_relays_until_ = forgotten;
+  for (const Side side : loads_.changed.ids()) {
+    const TorId tor = tor_of(side);
+    const Rate named = sends(side) ? board_.row(tor).named_rate() : board_.bound_for()[tor];
+    const Rate spread =
+        sends(side) ? Rate(board_.row(tor).remainder) : loads_.total_remainder / std::ssize(accounts_);
+    if (bars_.overflows_while_dark(tor, named, spread)) needs_relays_until_[side] = forgotten;
+  }
+}
+
 void Ledger::update_bars(Effort& effort) {
   bars_due_ = effort.now + kBarsPeriod;
   bars_.note_move_time(board_.fabric(), board_.move_time(), loads_);
+  if (bars_.has_slow_optics()) watch_need_for_relays(effort.now);
   bars_.update(effort, loads_, board_.findings().changed);
   if (bars_.any_short())
     bars_.note_named((board_.total_traffic() - loads_.total_remainder) / std::ssize(accounts_));

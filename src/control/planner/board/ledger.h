@@ -50,6 +50,11 @@ class Ledger {
     const Row& row = board_.row(pair.src);
     return row.guessed && row.find(pair.dst).guessed > 0 ? hold_down_.to_break(pair.src, 0) : 0s;
   }
+  // On slow optics: whether the other paths have for a good while had room for all traffic, at the side and
+  // in the whole fabric.
+  [[nodiscard]] bool needs_no_relays(Side side) const {
+    return board_.reviewed_at() >= std::max(all_need_relays_until_, needs_relays_until_[side]);
+  }
   // When the pair last came to want more circuits.
   [[nodiscard]] Time since(TorPair pair) const;
   [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
@@ -119,6 +124,7 @@ class Ledger {
   [[nodiscard]] Worth own_lack(TorPair pair) const {
     return board_.with_reverse(pair, board_.next_worth(pair, bars_.of(pair)));
   }
+  void watch_need_for_relays(Time now);
   void book(TorId src);
   void book(TorId src, const PairEntry& entry, SpineSet spines, Account& account);
   void set_waiting(TorPair pair, Worth before, Worth after);
@@ -128,6 +134,8 @@ class Ledger {
   Loads loads_;
   Bars bars_;
   Time bars_due_ = kLongAgo;
+  Time all_need_relays_until_ = kLongAgo;  // Stays so until there is traffic.
+  IdVector<Side, Time> needs_relays_until_;
   HoldDown hold_down_;
   Margins margins_;
   Returns returns_;

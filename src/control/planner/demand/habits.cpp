@@ -98,13 +98,13 @@ bool Margins::update(Time now) {
   }
   const std::int64_t tenths = 10 * held_ / (falls_ + (kOne / kUsualFlights));
   const std::int64_t flights = tenths / 10;
+  demand_holds_ = falls_ == 0 ? Duration::max() : flight_ * tenths / 10;
   scale(flights < 2 * kUsualFlights ? 1 : flights < 4 * kUsualFlights ? 2 : kLargestDivisor);
   const bool scarce = lacking_ * kScarceAtOneIn > wanted_;
   // The other paths are then full of the pairs that wait, so what a shift takes dark is likely to be dropped.
   if (scarce && divisor_ == 1) charge_percent_ = kScarceChargePercent;
   // Lasting pairs that end together make demand look brief for a while, but their own lengths do not.
-  if (falls_ > 0 && flights < kUsualFlights && scarce)
-    widen_for(std::max(flight_ * tenths / 10, usual_length_));
+  if (falls_ > 0 && flights < kUsualFlights && scarce) widen_for(std::max(demand_holds_, usual_length_));
   // Wide margins shrink a little at a time, which is worth telling once it has added up.
   widest_percent_ = std::max(widest_percent_, gain_percent_);
   const bool shrunk =

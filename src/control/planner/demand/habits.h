@@ -103,6 +103,8 @@ class Margins {
   [[nodiscard]] bool smallest() const { return divisor_ == kLargestDivisor; }
   // Of the heavy pairs that have lately ended.
   [[nodiscard]] Duration usual_length() const { return usual_length_; }
+  // How long a wanted circuit stays wanted, by the estimate above. Without limit until one has ceased to be.
+  [[nodiscard]] Duration demand_holds() const { return demand_holds_; }
   [[nodiscard]] int gain_percent() const { return gain_percent_; }
   // Whether a move pays even at the full margin.
   static bool clear_gain(Worth worth, Worth cost) { return cost * (100 + kGainPercent) < worth * 100; }
@@ -154,6 +156,7 @@ class Margins {
   std::int64_t lacking_ = 0;
   std::int64_t new_falls_ = 0;
   Duration usual_length_{};  // Of the heavy pairs that have ended.
+  Duration demand_holds_ = Duration::max();
   Duration remembered_{};
   // Over about that time, in fixed point.
   std::int64_t held_ = 0;  // Circuits times flight times.
