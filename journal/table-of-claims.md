@@ -90,6 +90,47 @@ Restores and applied settings are left out.
 `bench/search/changes.py` was run against 0.8.0 at the end. Of 149 cases, each program finishes 81. One is now left dropping 0.002% of its traffic, against none. That is seed 87, which ends as before once rehearsals charge a third as much for planning, as they used to.
 Under 0.8.0 the same case drops seven times as much in all, but has stopped by the end. Of 23 cases at 288 ToRs, 0.8.0 leaves one dropping, and this program none.
 
+## A second reading
+
+A model that had written none of this code went over what was left.
+
+**Fibres.** How many fibres a circuit or link needs in which bundle was written five times. `FibreNeed` now says that, and evicts until none is short, for both the leader and the planner.
+Each keeps its own record of the bundles and its own search for the cheapest circuit, since the leader's is copied and undone, and the planner's is on the path of every need.
+`TheLeaderAndThePlannerTakeTheSameCircuits` holds the two against each other over random changes on four cablings, and they agree. The code is about 35 lines longer for it.
+
+**The two records of peaks stay.** They are two instances of one class, so the rule has one home. The loop's must exist where there is no planner: on followers, and between the planners of a staged schedule.
+The planner's alone knows which traffic had circuits. In the live runs of [4864](bugs/4864-a-restart-gave-up-within-its-own-waits.md), the peaks without circuits came to 1,480 to 1,760 Gb/s while a new leader went by the loop's record, and to 490 at most afterwards.
+[The ways to merge them](peaks-off-the-hot-path.md#what-was-not-chosen) were not built.
+
+**The size stays missed, and nothing was deleted.** A search of the headers' names for functions and members with no user found none. One for runs of five lines of one shape found only declarations, constants and constructors.
+The reading covered force, staged steps, the executor, the drains' watch, fibres and most of the planner's room. The two rules that it found twice are the one above and [that for queues](when-a-trial-counts.md#queues-that-have-grown).
+
+| Part | Lines | Why it is there |
+|---|---|---|
+| Backups, restores and rollbacks | 1,200 | Features of their own, which the table does not touch |
+| Checks of requests against the equipment and settings | 1,276 | Each refusal names its cause |
+| The rest of `requests/` | 3,456 | The queue, schedules, force, and when a request or drain is done |
+| Reservations | 2,432 | Placing a job, and moving it while it stays lit |
+| The leader's core, intents and rollout | 1,113 | |
+| Dry runs and the fast engine's requests | 1,323 | Ideal switches and hosts around the shared core |
+| The planner, its claims and its judge | 2,974 | When a removal is safe |
+| All | 13,774 | The aim was about 10,070 |
+
+**Against 0.8.0,** by `bench/search/changes.py --seeds 560`, of whose cases 527 are fit:
+
+| Program | Left dropping | Done within 4 s, of the 289 that 0.8.0 ends with no loss |
+|---|---|---|
+| 0.8.0 | 9 | 289 |
+| With the table and the judge | 10 | 286 |
+| With the fixes of 3291, 4863 and 4864 too | 10 | 283 |
+
+So both of these aims are narrowly missed. Nine of the ten are the cases that 0.8.0 leaves dropping, and the tenth is seed 87.
+There the drains wait, and each burst drops about 0.5 Gb/s for 20 ms, from the first one after they are asked for. That looks like the open kind of [3116](bugs/3116-some-changes-still-drop.md), in which the policy may not build on drained ports.
+0.8.0 ends the drains, and then drops 5.7 Gb/s through much of two later bursts, but none in the last, which is all that the search reads.
+
+**The judge on duplex and cabled fabrics.** A temporary switch gave a judge to all 223 such cases of that search. Four were left dropping, against six without it, and 109 of 111 harmless changes ended, against 108. Seed 87 then ends with nothing dropping.
+With `--tors 288` and no switch, 19 cases had eight such fabrics. None dropped, and all that 0.8.0 ends were done.
+
 ## A job listed on a drained part
 
 A checker of recorded loads had twice seen that on duplex links since the table, and not before it. Its rule was that no job is listed on a part whose drain has committed.
