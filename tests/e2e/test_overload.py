@@ -40,3 +40,8 @@ def test_a_far_leader_builds_no_circuits_for_pairs_that_end_first(binary):
     circuits, _, lasting_ms = measure(binary, 10, "--brief-ms", 20, 30, *far)
     assert circuits < 2500
     assert lasting_ms < 100
+
+
+def test_no_tor_is_passed_over_for_good_because_its_first_needs_were_brief(binary):
+    """The flood at the start leaves some senders held down, just as the planner runs out of time to learn better."""
+    assert measure(binary, 171, "--tors", 256, "--seconds", 1.5, "--seed", 12, "--engine", "fast")[2] < 100

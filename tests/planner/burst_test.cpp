@@ -63,7 +63,7 @@ TEST(LongRound, DoesNotHoldUpANeedThatMustEvict) {
   report_ring(gbps(54));
   rig.run(1s);
   report_ring(gbps(55));
-  rig.run(1ms);
+  rig.run(15ms);
   rig.demand(0, 30, gbps(100));
   rig.demand(29, 30, Rate());
   rig.run(10ms);

@@ -86,6 +86,7 @@ void Ledger::set_crowded(std::vector<TorPair> pairs) {
 }
 
 void Ledger::begin_round() {
+  round_began_ = board_.reviewed_at();
   board_.findings().changed.drain([&](TorId src) { round_.push_back(src); });
 }
 
@@ -231,10 +232,13 @@ HELIO_INNER_LOOP void Ledger::book(Effort& effort) {
 }
 
 void Ledger::book_ahead(WorkList<TorId>& senders, Effort& effort) {
-  if (std::ssize(round_) + std::ssize(board_.findings().changed) <= board_.burst())
+  constexpr std::int64_t kWorkPerUsualSender = kWorkPerBookedRow + 16;
+  const std::int64_t slice = effort.allowed / 3;
+  if ((std::ssize(round_) + std::ssize(board_.findings().changed)) * kWorkPerUsualSender <= slice)
     return senders.drain([](TorId) {});
+  if (effort.now < round_began_ + board_.flight_time()) return;
   std::int64_t work = 0;
-  while (!senders.empty() && work < effort.allowed / 3) {
+  while (!senders.empty() && work < slice) {
     const TorId src = senders.pop();
     book(src);
     work += kWorkPerBookedRow + std::ssize(accounts_[src]);

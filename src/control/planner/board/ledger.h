@@ -99,7 +99,8 @@ class Ledger {
   // Books until the round or the effort ends.
   void book(Effort& effort);
   // Where the planner is busy, a round can take longer than a need lasts. So senders whose needs only the
-  // advisers can meet go ahead of a long one, for a bounded time. Removes those that need no more.
+  // advisers can meet go ahead, once no round has begun for a flight time. This takes a bounded time, and
+  // removes the senders that it is done with.
   void book_ahead(WorkList<TorId>& senders, Effort& effort);
   // Reviews and books all that has changed.
   void catch_up(Effort& effort);
@@ -144,6 +145,7 @@ class Ledger {
   IdVector<Side, std::vector<Waiter>> waiters_;
   IdVector<Side, Time> heavy_ended_at_;
   std::vector<TorId> round_;
+  Time round_began_ = kLongAgo;
   WorkList<TorId> rebooked_{board_.fabric().tors};
   std::int64_t new_needs_ = 0;
   std::uint64_t bookings_ = 0;

@@ -234,6 +234,7 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
     // circuit.
     if (ledger_.wait_to_connect(need->pair) > 0s) {
       ++held_down;
+      if (!leaves_most_) left_.add(need->pair.src);
     } else if (!board_.on_drained_port(need->pair) && !staging_.was_spared(need->pair) &&
                !(ledger_.bars().any_short() && moves_in_waves(board_, ledger_.bars(), need->pair.src))) {
       queue_.push(*need, backlog_.priority(*need, static_cast<int>(end - need - 1)));
