@@ -36,3 +36,5 @@ At full speed the trace brings 570,000 needs a second, and the thread could not 
 
 With `--control-only` on machines that ran nothing else, 1.6 s of `squeeze` brings about 860,000 needs. Five runs on two machines left 16, 553, 7,512, 10,898 and 16,508 of them unmet, with medians of 23 to 36 ms.
 Four runs on two other machines, each reported as starved, left 37,000 to 228,000. **So this is better, and not cured.** The planner's thread and [the leader's loop](the-leaders-loop.md#what-stands-in-the-way) are both at their limits.
+
+In rehearsal, a later look found [another queue](large-fabrics.md), before the leader's reading of messages.

@@ -4,6 +4,6 @@
 
 **Cause.** The auction hears of a need that the front could not place only when the ledger books its sender. A busy planner booked about 50,000 senders a second, so a round took 300 ms, which is longer than many needs last.
 
-**Fix.** While the ledger is far behind, the front has the senders of such needs booked at once, for a bounded time in each plan.
+**Fix.** Once no round has begun for a flight time, the front has the senders of such needs booked at once, for a bounded time in each plan.
 
 **Test.** `LongRound.DoesNotHoldUpANeedThatMustEvict`.
