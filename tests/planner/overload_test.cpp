@@ -1,7 +1,8 @@
 // Demand that changes faster than the planner can follow.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "control/planner/policy/pace.h"
 #include "planner/support/rig.h"
 
 namespace heliostat {
@@ -94,6 +95,20 @@ TEST(Overload, ASlowOneKeepsItsPlansShortAndServesHeavyAndLastingPairsFirst) {
   EXPECT_GE(churn.served_percent(Churn::kHeavy), 75);
   EXPECT_LT(churn.served_percent(Churn::kLight), churn.served_percent(Churn::kHeavy) - 15);
   EXPECT_GE(churn.served_percent(Churn::kLasting), 95);
+}
+
+// Bug 5064.
+TEST(Overload, APlanThatIsCutShortStillPlacesForHalfAMillisecond) {
+  for (const Duration dark : std::initializer_list<Duration>{100us, 1ms, 5ms, 10ms}) {
+    Fabric fabric = fabric_of(16, 4);
+    fabric.demand_aware.reconfiguration = dark;
+    planning::Pace pace(fabric);
+    const std::int64_t unlimited = pace.work();
+    // A unit takes a microsecond.
+    for (int plan = 0; plan < 2; ++plan) pace.note(10'000, 10ms);
+    EXPECT_LT(pace.work(), unlimited);
+    EXPECT_THAT(pace.work(), testing::AllOf(testing::Ge(500), testing::Lt(1000))) << in_ms(dark);
+  }
 }
 
 }  // namespace

@@ -15,7 +15,9 @@ namespace heliostat::planning {
 class Pace {
  public:
   explicit Pace(const Fabric& fabric)
-      : longest_(fabric.flight_time() / 4), work_per_stage_(fabric.planner.work_per_stage) {}
+      : longest_(fabric.flight_time() / 4),
+        parts_(std::clamp<std::int64_t>(longest_ / kLeastForPlacing, 1, 6)),
+        work_per_stage_(fabric.planner.work_per_stage) {}
 
   void note(std::int64_t work, Duration took) {
     const std::int64_t fits = std::clamp<std::int64_t>(
@@ -25,7 +27,7 @@ class Pace {
     allowance_ = std::max(fits, was_long && was_long_ ? fitted : allowance_);
   }
 
-  [[nodiscard]] std::int64_t work() const { return std::min(work_per_stage_, allowance_ / 6); }
+  [[nodiscard]] std::int64_t work() const { return std::min(work_per_stage_, allowance_ / parts_); }
   [[nodiscard]] std::size_t rows() const {
     return static_cast<std::size_t>(allowance_ / 2 / kWorkPerUsualRow);
   }
@@ -33,9 +35,12 @@ class Pace {
  private:
   static constexpr std::int64_t kWorkPerUsualRow = kWorkPerRow + (16 / kItemsPerWork);
   static constexpr std::int64_t kLeastWork = 8 * kWorkPerUsualRow;
+  // With very quick optics, a sixth would cut an ordinary burst into many stages, and make its needs late.
+  static constexpr Duration kLeastForPlacing = 500us;
   static constexpr std::int64_t kNoLimit = std::int64_t{1} << 32;
 
   Duration longest_;
+  std::int64_t parts_;  // Of that, one of which is for placing.
   std::int64_t work_per_stage_;
   std::int64_t allowance_ = kNoLimit;
   std::int64_t fitted_ = kNoLimit;  // The work that fits in `longest_`, at the speed of the last plan.
