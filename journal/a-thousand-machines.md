@@ -12,3 +12,4 @@ Each has had a fix since, tried only on one machine, where hops are free and nob
 The first run is short, and comes first so that the second is not spent on a layout that does not work.
 
 The first run left one more question, for 165 machines again: did the emulation of `squeeze` collapse for want of a core under the link model, or because small hosts never cut their frames coarsely?
+The first turns on 500 left two for the same machines: how much of the wait is pacing and full gateways, and is a host for each ToR slow only because twelve share a core?
