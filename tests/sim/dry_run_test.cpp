@@ -124,6 +124,20 @@ TEST_F(DryRuns, ItGoesByTheLeadersSettings) {
             DryRun::End::kBlocked);
 }
 
+// Expected to fail (bug 5121). A leader lifts the ration while a change waits, and goes on five seconds
+// later.
+TEST_F(DryRuns, PairsThatARationHoldsBackBlockNothing) {
+  load_two_circuits(gbps(120));
+  Situation situation = end(begin(ShowSituation{})).situation.value();
+  const auto is_blocked = [&] {
+    const OperatorRequest drain{.body = SetDrained{{.spine = SpineId(4)}, true}};
+    return dry_run(site_, situation, drain).value().end == DryRun::End::kBlocked;
+  };
+  ASSERT_FALSE(is_blocked());
+  for (DemandRows::Head& row : situation.rows.heads) row.partial = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_blocked()), "is_blocked");
+}
+
 TEST_F(DryRuns, ACircuitsRateIsNotSharedWithItsReplacement) {
   send({{0, 5, gbps(95)}});
   wait(1s);
