@@ -74,4 +74,4 @@ The machine was at a load of over 100. One run before dropped 10,726 GB, by four
 ## Tests
 
 The fault simulation has a new trial with no other fault than long stalls, of any set of nodes and of hosts' gateways. Only a full buffer may drop a byte there.
-Its gateways are still held links. The real routings run under stalls of up to 600 ms, of every process, in `two_routes_test.cpp`. The histories stall every role only for up to 60 ms.
+Its gateways are still held links. The real routings run under stalls of up to 600 ms, of every process, in `two_routes_test.cpp`. The histories [now](promises-of-0.9.0.md) stall every role for up to 400 ms.
