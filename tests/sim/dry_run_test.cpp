@@ -61,6 +61,24 @@ TEST_F(DryRuns, APinNamesWhatBlocksItAndWhatForceWouldCost) {
   EXPECT_EQ(leader().second.pins, 1);
 }
 
+// Bug 5121.
+TEST_F(DryRuns, ARationBlocksOnlyWhatHasNoRoom) {
+  load_two_circuits(gbps(20));
+  const auto end_under_a_ration = [&] {
+    Situation situation = end(begin(ShowSituation{})).situation.value();
+    const auto whole_rows = std::exchange(situation.rows, {});
+    for (RowView row : whole_rows.views()) {
+      row.partial = true;
+      situation.rows.add(row);
+    }
+    return dry_run(site_, situation, {.body = connect(circuit(4, 0, 2))}, steady_losses).value().end;
+  };
+  EXPECT_EQ(end_under_a_ration(), DryRun::End::kDone);
+  send({{0, 5, gbps(600)}});
+  wait(300ms);
+  EXPECT_EQ(end_under_a_ration(), DryRun::End::kBlocked);
+}
+
 TEST_F(DryRuns, AStepBehindABlockedOneNeverBegins) {
   load_two_circuits(gbps(270));
   ApplySchedule apply = connect(circuit(4, 0, 2));

@@ -28,7 +28,10 @@ DemandTable& filled(DemandTable& demand, const Site& site, const Situation& situ
   };
   for (const Duration ago : {2h, 1h}) demand.advance(kDryStart - ago, false, unsent, is_reached);
   IdVector<HostId, Reports> reports(site.layout.hosts);
-  for (const RowView& row : situation.rows.views()) reports[site.layout.host_of(row.src)].rows.add(row);
+  for (RowView row : situation.rows.views()) {
+    row.partial = false;  // A leader lifts its ration for a change that waits, and whole rows then come.
+    reports[site.layout.host_of(row.src)].rows.add(row);
+  }
   for (const HostId host : reports.ids()) {
     reports[host].stamp = {Incarnation(1), 1, kDryStart};
     // An urgent report brings rows without making its host fresh.
