@@ -9,7 +9,7 @@ install(PROGRAMS examples/reserve_job.py examples/tor_agent.py examples/training
 install(FILES packaging/heliostat.service DESTINATION lib/systemd/system)
 install(FILES packaging/heliostat.sysusers DESTINATION lib/sysusers.d RENAME heliostat.conf)
 install(DIRECTORY docs TYPE DOC)
-install(FILES README.md TYPE DOC OPTIONAL)
+install(FILES README.md CHANGELOG.md TYPE DOC OPTIONAL)
 install(FILES LICENSE packaging/copyright TYPE DOC)
 
 function(heliostat_install_completion shell folder name)

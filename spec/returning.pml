@@ -6,7 +6,8 @@
  * files, which it can tell, or with SNAPSHOTS rolled back with its whole disk, which it cannot. That happens LOSSES times.
  *
  * Checked without HIGHER: once the survivors have served, those that were given up never do. Under SNAPSHOTS that holds only
- * while they hear a witness, which is any process that has heard of the survivors' acceptance.
+ * while they hear a witness, which is any process that has heard of the survivors' acceptance. NO_WITNESS shows what is
+ * left of bug 3166.
  *
  * Checked with HIGHER, with no help from dates: a leader that takes over a switch whose generation it does not list never
  * serves after the survivors because of that. If it does serve, the switches that it had anyway were enough.

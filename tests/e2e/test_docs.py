@@ -66,5 +66,15 @@ def test_the_installed_manual_stands_without_the_source(page):
         assert "checkout" in (ROOT / page).read_text(), "say that this needs a checkout"
 
 
+@pytest.mark.parametrize("page", ["README.md", "docs/known-issues.md"])
+def test_every_listed_bug_has_a_record_and_a_test(page):
+    checks = [*ROOT.glob("tests/**/*_test.cpp"), *ROOT.glob("tests/**/test_*.py"), *ROOT.glob("spec/*.pml")]
+    tested = {number for path in checks for number in re.findall(r"\b[Bb]ug (\d+)", path.read_text())}
+    recorded = {path.name.split("-")[0].lstrip("0") for path in ROOT.glob("journal/bugs/*.md")}
+    listed = set(re.findall(r"(?m)^\| (\d+) \| [A-Z`]", (ROOT / page).read_text()))
+    assert listed
+    assert listed - (tested & recorded) == set()
+
+
 def test_the_readme_links_to_every_page():
     assert set(MANUAL) - {token.attrGet("href") for token in tokens("README.md", "link_open")} == {"README.md"}

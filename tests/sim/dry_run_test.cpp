@@ -61,16 +61,11 @@ TEST_F(DryRuns, APinNamesWhatBlocksItAndWhatForceWouldCost) {
   EXPECT_EQ(leader().second.pins, 1);
 }
 
-// Bug 5121.
 TEST_F(DryRuns, ARationBlocksOnlyWhatHasNoRoom) {
   load_two_circuits(gbps(20));
   const auto end_under_a_ration = [&] {
     Situation situation = end(begin(ShowSituation{})).situation.value();
-    const auto whole_rows = std::exchange(situation.rows, {});
-    for (RowView row : whole_rows.views()) {
-      row.partial = true;
-      situation.rows.add(row);
-    }
+    for (DemandRows::Head& row : situation.rows.heads) row.partial = true;
     return dry_run(site_, situation, {.body = connect(circuit(4, 0, 2))}, steady_losses).value().end;
   };
   EXPECT_EQ(end_under_a_ration(), DryRun::End::kDone);
@@ -142,8 +137,7 @@ TEST_F(DryRuns, ItGoesByTheLeadersSettings) {
             DryRun::End::kBlocked);
 }
 
-// Expected to fail (bug 5121). A leader lifts the ration while a change waits, and goes on five seconds
-// later.
+// Bug 5121. A leader lifts the ration while a change waits, and goes on five seconds later.
 TEST_F(DryRuns, PairsThatARationHoldsBackBlockNothing) {
   load_two_circuits(gbps(120));
   Situation situation = end(begin(ShowSituation{})).situation.value();
@@ -153,7 +147,7 @@ TEST_F(DryRuns, PairsThatARationHoldsBackBlockNothing) {
   };
   ASSERT_FALSE(is_blocked());
   for (DemandRows::Head& row : situation.rows.heads) row.partial = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_blocked()), "is_blocked");
+  EXPECT_FALSE(is_blocked());
 }
 
 TEST_F(DryRuns, ACircuitsRateIsNotSharedWithItsReplacement) {
