@@ -83,3 +83,5 @@ Copying a share deletes nothing, so their old machines kept keys of another mach
 - It adds no collectors or gateways. It is refused if the packet budget then no longer fits.
 - A file of equipment that is edited in place leaves nothing to compare it with.
 - An emulated packet switch's number passes to a new spine, with its key. If that key was revoked, the spine cannot serve.
+
+Growth under traffic, and of clusters from earlier releases, [was tried later](what-earlier-releases-stored.md#growth).

@@ -6,6 +6,8 @@ import tarfile
 from contextlib import ExitStack
 from pathlib import Path
 
+RELEASES = ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"]
+
 
 def extract(version, name, folder):
     """Gives the archive's cluster free ports, since any outgoing connection may be holding one of its old ones."""

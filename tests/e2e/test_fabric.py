@@ -6,6 +6,7 @@ import tomllib
 
 import pytest
 from conftest import ROOT
+from stored_support import RELEASES
 
 pytestmark = pytest.mark.offline
 
@@ -55,7 +56,7 @@ def test_the_examples_in_the_manual_load(heliostat, tmp_path):
         heliostat("fabric", "check", "example.toml")
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.6.0"])
+@pytest.mark.parametrize("release", RELEASES)
 def test_every_key_of_an_earlier_release_is_in_force_or_noted(heliostat, release):
     def keys(text):
         tables = {name: table for name, table in tomllib.loads(text).items() if isinstance(table, dict)}

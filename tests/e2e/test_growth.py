@@ -9,7 +9,7 @@ import pytest
 from conftest import ROOT
 from gnmi_support import CIRCUITS, Device, light
 from growth_support import ask_for_everything, files_in, larger, what_was_asked
-from live_support import SMALL_FABRIC, pids, wait_until
+from live_support import SMALL_FABRIC, kept_promises, pids, wait_until, write_inputs
 
 PACKETS = "[packet]\ngbps = 100\n"
 CLASS = '[[class]]\nname = "store"\ntors = [[12, 15]]\ndemand_aware_spines = [[6, 6]]\ncircuit_gbps = 200\n'
@@ -217,3 +217,21 @@ def test_the_wait_for_the_restart_ends_with_the_timeout(heliostat, start, tmp_pa
         grow = ["fabric", "apply", larger(tmp_path, spines=3), "--devices-file", "devices", "--timeout", 15]
         said = heliostat(*grow, status=1).stderr
     assert "not ready after 15 s" in said and "switch:8" in said
+
+
+def test_a_growth_under_traffic_keeps_all_and_carries_traffic_afterwards(heliostat, start, tmp_path):
+    rig = start(SMALL_FABRIC)
+    heliostat("schedule", "pin", 6, 0, 1)
+    rows = "".join(f"0,{src},{src + 1},{600 * 10**10},600000000\n" for src in range(0, 16, 2))
+    (tmp_path / "long.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    with subprocess.Popen([rig.binary, "replay", "long.csv"], cwd=tmp_path) as replay:
+        try:
+            wait_until(lambda: len(rig.circuits("lit")) >= 8)
+            heliostat("fabric", "apply", larger(tmp_path, tors=20, spines=3))
+        finally:
+            replay.kill()
+    rig.healthy()
+    assert rig.circuits("pins") == {(6, 0, 1)}
+    write_inputs(tmp_path, 1)
+    heliostat("replay", "t.csv", "--out", "r")
+    kept_promises(tmp_path / "r")

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from live_support import wait_until
+from stored_support import RELEASES
 
 FILE_COMMANDS = {
     "generate": ["trace", "generate", "drift", "--tors", "8", "--seconds", "0.1"],
@@ -254,7 +255,7 @@ def test_results_that_have_no_checksums_are_set_aside(heliostat, tmp_path, link)
     assert (tmp_path / "run/settings.toml.earlier").read_text() == "mine"
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.6.0"])
+@pytest.mark.parametrize("version", RELEASES)
 def test_results_of_earlier_releases_are_read_and_replaced(heliostat, tmp_path, link, version):
     unpack_results(version, tmp_path)
     heliostat("report", "run", "compare", "--out", "both.html")

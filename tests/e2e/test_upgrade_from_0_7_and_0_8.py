@@ -9,6 +9,7 @@ import json
 import shutil
 
 import pytest
+from growth_support import larger
 from live_support import wait_until
 from operator_support import Rig, delete_memos
 from stored_support import extract
@@ -55,3 +56,11 @@ def test_its_backup_goes_into_empty_replicas(heliostat, binary, folder):
     rig.healthy()
     heliostat("restore", "late.backup")
     check_whole(rig)
+
+
+def test_it_grows_and_keeps_all(heliostat, binary, folder):
+    heliostat("up")
+    fabric = (folder / "fabric.toml").read_text()
+    assert "5 demand-aware spines" in heliostat("fabric", "apply", larger(folder.parent, fabric, 20, 5)).stdout
+    check_whole(Rig(heliostat, binary, folder))
+    heliostat("schedule", "pin", 10, 4, 19)
