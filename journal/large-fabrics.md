@@ -33,12 +33,13 @@ The differences in p99 below the second row are mostly chance. They follow wheth
 | `squeeze` at 4,096 ToRs | 11.34 / 14.82 | The same |
 | `shift` at 4,096 ToRs | 14.38 / 16.91 | The same |
 
-The rows for `shift`, `drift` and the full engine are from before the last change to when senders are booked first. Fewer reports cost `drift` 0.1 ms. Its p99 is otherwise that of the start, when 98,000 circuits are wanted at once.
+The rows for the full engine and for `shift` at 4,096 ToRs are from before the last change to when senders are booked first. Fewer reports cost `drift` 0.1 ms. Its p99 is otherwise that of the start, when 98,000 circuits are wanted at once.
 
 ## What failed, and wrong guesses
 
 - **I began with the planner,** since a table of its work showed three faults at once. Mending them changed nothing. The summary's hops had named the right step all along, and I read them second.
 - **Booking first whenever the ledger had much to do** held up ordinary bursts. Until 97% were staged, duplex links took 5% more instructions, and `squeeze` 4%. It now waits until no round has begun for a flight time, and for a burst to end.
+  The first version also failed `test_dense_notices_do_not_idle_the_planner`, with a ready share of 0.79, which my run of the offline tests had skipped. With the wait it is 0.82.
 - **Serving every overdue adviser in a turn,** and not only the first, gave 47.3 ms against 45.7.
 - **Keeping the placer out while half of the senders are unbooked** gave 45.7 against 47.8. Single needs gained 7 ms, and those of bursts lost 3. A rehearsal charges for storing rows only behind the placer, which flatters this rule, so it was dropped.
 - **Skipping a row's unchanged pairs** ([the patch](paths/skip-unchanged-pairs.patch)). Storing rows and their peaks had 45% of the planner's samples in `queue_bench`, and I blamed its tables by receiver.
