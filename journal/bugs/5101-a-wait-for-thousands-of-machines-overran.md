@@ -4,8 +4,8 @@
 
 | The machines | `--timeout-s` | Before | Now |
 |---|---|---|---|
-| Refuse connections | 3 | 4.4 s, with 1.7 cores busy for each second asked | |
-| Refuse connections | 30 | "Too many open files" after 5 s | 32 s, 0.2 cores |
+| Refuse connections | 3 | 4.4 s, 1.1 cores | |
+| Refuse connections | 30 | "Too many open files" after 5 s | 31 s, 0.2 cores |
 | Are silent | 10 | 16 s | |
 | Are silent | 30 | "Bad file descriptor" | 34 s, 0.1 cores |
 
@@ -18,7 +18,8 @@
 **Fix.** The pause before a host is dialled again is 250 µs for each awaited process, if that is longer than 50 ms. With the fix of 4963, so many dials open one socket each.
 Once the timeout has passed by the clock, a wait listens for at most 2 s more. That still lets a command that was paused hear the nodes.
 
-The figures under "Now" were taken with a cap of 1,024 further sockets in place of that fix. The cap was dropped, since the fix does all that it did.
+A cap of 1,024 further sockets for each process gave 32 and 34 s too. It was dropped, since the fix of 4963 does all that it did.
+On a starved machine the last look can still take 8 s by the clock: a wait of 15 s for 16,376 boxes took 24.
 
 **Not built.** A window of open questions would bound the first sockets too. But hosts that run would then queue behind thousands that are off, for 4 s a window.
 So a client still needs a descriptor for each process, as it does when all of them run.
