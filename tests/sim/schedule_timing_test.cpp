@@ -134,6 +134,14 @@ TEST_F(ScheduleTiming, ALateRepeatOfAChangeOfMembersUndoesNothing) {
   EXPECT_THAT(status_of(leader()).replicas, testing::SizeIs(4));
 }
 
+TEST_F(ScheduleTiming, AddingAReplicaThatIsOffSaysWhatItWaitsFor) {
+  start_controllers(4);
+  simulator_.kill(replica(3));
+  const OperatorReply reply = end(begin(ChangeMembers{ReplicaId(3), true}));
+  EXPECT_EQ(reply.outcome, Outcome::kCommitted);
+  EXPECT_THAT(reply.text, HasSubstr("replica 3 does not answer"));
+}
+
 // The parameter is by how many minutes one replica's date is wrong.
 class OneWrongDate : public Operating, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(EitherWay, OneWrongDate, testing::Values(10, -10));

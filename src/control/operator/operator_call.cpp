@@ -28,6 +28,13 @@ bool is_from_voter(const ControllerStatus& status) {
       status.replicas, [&](const ReplicaView& view) { return view.id == status.replica && view.voter; });
 }
 
+std::string why_members_wait(const ControllerStatus& status, const ChangeMembers& change) {
+  const auto member = std::ranges::find(status.replicas, change.replica, &ReplicaView::id);
+  if (change.add && member != status.replicas.end() && !member->heard)
+    return fmt::format("replica {} does not answer, and becomes a voter only once it runs", change.replica);
+  return "the voters have not changed yet";
+}
+
 }  // namespace
 
 OperatorCall::OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout,
@@ -120,6 +127,8 @@ void OperatorCall::take_status(Time now, NodeId from, const OperatorReply& reply
   }
   if (status.leading && !status.blocked.empty() && !std::holds_alternative<SetDrained>(request_.body))
     unfinished_ = fmt::format("a change is blocked ({})", status.blocked.front().why);
+  if (const auto* change = std::get_if<ChangeMembers>(&request_.body); change != nullptr && status.leading)
+    unfinished_ = why_members_wait(status, *change);
   if (!status.revocation_waits.empty() && asks_for<ChangeCredential>(request_))
     unfinished_ = status.revocation_waits;
   if (!status.leading || !should_send(now, from, reply)) return;
