@@ -76,6 +76,8 @@ A live test that has passed a few times can still fail one run in twelve. Runnin
 
 ### Left open
 
+The search, notices, `squeeze` and `helios` were taken up later: see [slow optics](slow-optics.md#where-relays-are-of-no-use), [the placer](placer.md#overloaded-squeeze-against-080) and [the charges](rehearsal-costs.md#what-helios-costs).
+
 | What | Evidence |
 |---|---|
 | `bench/search` is worse | 5 of 40 seeds are behind `greedy`, against none before. Two came with slow optics, and one with the charges |

@@ -123,3 +123,30 @@ It now stays out while those are 90% full. It does work beside a drain that has 
 
 **Fit and swap still exist twice.** Neither swap can simply go, as the table shows, and beside 880,000 brief needs a second the front's is worth a fifth of the needs met. The placer could take over only with duplex links, fibres, guesses, over 64 spines and a table that lasts between bursts. That was not attempted.
 The backlog stays too, as it bounds the front's queue while no [ration](rations.md) may be given.
+
+## Overloaded `squeeze`, against 0.8.0
+
+Percent of the bytes dropped, by the fast engine, at 512 ToRs on 1.5 s of seeds 5061 to 5063.
+
+| Load | 0.8.0 | 0.8.0, charged as much for planning | Now |
+|---|---|---|---|
+| 1.35 | 0.014, 0.019, 0.020 | 0.013, 0.018, 0.019 | 0.013, 0.018, 0.020 |
+| 1.5 | 1.35, 1.46, 1.47 | 1.38, 1.48, 1.50 | 1.39, 1.50, 1.50 |
+| 1.8 | 16.6, 16.6, 16.8 | 16.6, 16.7, 16.7 | 16.5, 16.7, 16.7 |
+
+Two more seeds at 1.35 agree as well. The 2 to 3% at 1.5 is nearly all the charge. So the manual needs no caveat. Larger fabrics were not measured.
+
+## Why fit and swap cannot share a home
+
+A model that wrote neither read both for a local merge, and found none that keeps the results. `duplicates` finds no six shared lines between them, and no function, member or constant of the planner is unused.
+The two fits are about ten lines each, over different tables. The swaps, of about 65 and 110 lines, choose differently on purpose:
+
+| | The front | The placer |
+|---|---|---|
+| Ports | A price for each, with both halves of a duplex link and the fibres of a cabling | One bit for each, with no prices |
+| What a swap costs | The shift, and the prices of the ports that it takes, which may hold guesses | The shift alone, by prices that may be a row behind |
+| Candidates | The best at each side, and then again among dark circuits | All of them in order of cost, reading a circuit's age only when it leads |
+| Room | `Staging::admit`, on loads that have been booked | `admits_shift`, on upper bounds of its own, since nothing has been booked |
+
+The only rules that they share, `shift_charge`, `budget`, `to_swap` and the bars, already have one home each. Making either follow the other changes plans.
+Dropping the placer's swap takes the p99 of `squeeze` from 15.0 to 25.1 ms, and dropping the front's takes that of duplex links from 17.9 to 26.0, as the table above shows. Giving the placer prices, halves and fibres would make its table the board, on which a burst of `shift` took 5.0 million instructions against 3.0.

@@ -163,3 +163,16 @@ The charges also show in `bench/search`. Seed 770029, with optics of 1 ms and a 
 | | 7 | 150 | 0.85 |
 
 So the code lost nothing, but a real planner is too slow to light that much ahead. The test now sets the last row's costs, which are those that it was written for, and keeps its limit. The manual lists the shortfall.
+
+## What `helios` costs
+
+Processor time of the planner's thread for a unit of work, in ns. The live runs had 3 s of `drift` at 1,024 ToRs with `--control-only`, once each, on a machine with a load near 200. Their wall times were 1.7 to 2.7 times as long.
+
+| | `adaptive` | `helios` | `greedy` |
+|---|---|---|---|
+| Live | 90 | 30 | 170 |
+| `need_bench`, `drift` and `squeeze` at 4,096 ToRs | 30 to 33 | 28 to 31 | |
+| Charged | 60 | 30, and 60 before | 60 |
+
+The bench alone would have shown no difference. Live, `adaptive` works in short turns with cold caches, while `helios` did seven times as many units for the same rows.
+`greedy` is charged too little, which flatters it: it counts an eighth of a unit for reading a row. That was left, as it spent about as much time in all as `adaptive` did.

@@ -73,4 +73,98 @@ Live, with 64 ToRs on duplex gNMI devices of 200 ms, `drift` at 1.9 dropped 0.23
 Those whose flight time is 40 ms or more. The waits go by the measured time of a move. If the fabric file understates it, optics count as slow once most switches have [found a device slow](slow-devices.md).
 The measured time alone would not do: a busy controller on many machines also takes 40 ms, with no port dark for that long. That path is tested in the planner only.
 
-Not tried: over 128 ToRs, notices at the limit of load, a fabric without rotors, and choosing a need's spine by which far ends can spare a port.
+Not tried: over 128 ToRs, a fabric without rotors, and choosing a need's spine by which far ends can spare a port.
+
+## Where relays are of no use
+
+A model that had not written these rules tried them against 0.8.0. They all protect relays, and they cost most where there is nothing to protect: the fabric needs no relays, or has far more traffic than they can carry.
+All figures are by the fast engine. The choices were made on seed 1 and on the search's seeds from 770001, so only figures for other seeds are independent.
+
+### Announced traffic
+
+The first column is the missed share of `training` with its notices, at 32 ToRs and half of the capacity, with moves of 50 ms. The others are bytes dropped in 10,000 at 98% of the fixed wiring's capacity, at 64 ToRs.
+
+| | Missed | 50 ms | 200 ms | 1 s |
+|---|---|---|---|---|
+| 0.8.0 | 18.9% | | | |
+| The rules above | 35.0% | 0.25 | **2.1** | **5.1** |
+| An announced pair that has begun need not prove itself | 34.5% | | | |
+| Instead: any number of ports while the other paths are under 70% full | 23.2% | | | |
+| Both | 20.3% | 5.3 | 142 | |
+| Both, counting what the sender has announced as load | 29.8% | 0.11 | 11 | 51 |
+| Instead: always one port at a time | | 0.00 | 0.08 | 0.30 |
+| One port, but all if the fabric's mean load has needed no relays since 8 moves after the planner began | 20.6% | 0.61 | 52 | 0.30 |
+| **The same for each ToR too, and counted from the first traffic** | 24.3% | 0.00 | 0.08 | 0.30 |
+| That, with two ports in place of one | | 0.09 | 0.46 | 0.71 |
+
+So notices had been breaking the floor, which nobody had tried ([5062](bugs/5062-notices-took-relays-dark-in-a-lull.md)). On seed 5061, from 200 ms up, they dropped 11 to 16, and now 0.7 to 1.1.
+I first judged room by the present load. But a guess comes in the lull before its phase, so only a memory of past phases can tell.
+Much of what is still missed comes in the first eight moves: on 30 s of seed 5061, 0.8.0 misses 11.4%, the old rules 20.2 and these 12.7.
+
+**The cost falls between the two.** At 1.6 times the load, where relays are needed but nothing is dropped, the missed share is now 60%, against 48 before and 31 in 0.8.0. Two ports at a time would win some of that back, but left little room on the floor.
+
+### Overload
+
+Points of bytes dropped. The sum is over ten overloaded seeds of the search, where `greedy` has 265. The last column is `shift` with moves of 200 ms, at 130% of the fixed wiring's capacity, where that drops 5.7.
+
+| A ToR is swamped above | And its pairs then get circuits | Sum | Behind `greedy` | `shift` |
+|---|---|---|---|---|
+| Never | | 255 | 7 | 5.7 |
+| 100% | At once | 234 | 1 | |
+| 100% | After 4 moves, on any number of ports | 257 | 7 | 5.7 |
+| 100% | After 2 | 252 | 4 | 6.6 |
+| 100% | After half a move, if demand holds for 8 | 222 | 2 | 7.8 |
+| 100% | After a tenth, likewise | 217 | 1 | 8.4 |
+| 120% | The same | 220 | 3 | 5.7 |
+| **110%** | **The same**, which was built as an eighth | 218 | 1 | 6.3 |
+
+The search's traces last about eight moves, so a pair that proves itself first gains nothing. What works is to judge all pairs together, by Little's law, which shows brief demand within a move.
+Until then the planner guesses, and a wrong guess costs one wave of moves: seed 770171 went from 25.8 to 30.0, and 770137 from 2.5 to 4.3. Both are still far ahead of 0.8.0.
+
+| Seeds behind `greedy`; points dropped in all | 0.8.0 | Before | Now |
+|---|---|---|---|
+| The first 40 with slow optics from 770001 | 0; 349 | 9; 352 | 4; 317 |
+| The first 40 from 880001, which are fresh | 0; 269 | 4; 234 | 4; 213 |
+| 60 of any optics from 990001, also fresh | 2; 180 | 4; 177 | 4; 175 |
+
+So on fresh seeds fewer bytes are dropped, but as many seeds are behind. By the full engine, 2 of the 50 from 770001 are behind, where 5 were. What is left:
+
+- **Collectives of flows** (770009, 880103) end 15 and 36% later than under `greedy`. They do not count as swamping, and a row does not say how much is left to send. Moving once the sender's queues stand comes too late: 770009 then ended at 485 ms, against 450 with no move.
+- **Heavy pairs that keep pausing** (880114, 990056) probably look like brief demand. That was not traced.
+
+### The gain on long hot spots
+
+**0.8.0's 114% on `drift` at 50 ms came from the trace.** Its background begins at 50 ms, just as the circuits that were staged at zero light. With the background there from the start, at 128 ToRs and 98% of the fixed wiring's capacity, 0.8.0 drops 29 in 10,000, and this policy 0.2.
+No policy can gain on a trace that starts at full load, since the random wiring must carry it for a move at least. The gain shows once the load rises slowly. Bytes dropped in 10,000:
+
+| Load, of the fixed wiring's capacity on the plain trace | | 100% | 105% | 110% |
+|---|---|---|---|---|
+| Moves of 50 ms, 128 ToRs, `drift,ramp-ms=2000` | 0.8.0 | | 0.01 | 0.03 |
+| | Now | | 0.19 | 2.1 |
+| Moves of 5 s, 64 ToRs, `drift,stretch=200,seconds=0.5,ramp-ms=60000` | Fixed wiring | 3.3 | 16 | 50 |
+| | Now | 0.03 | 0.05 | 3.5 |
+
+So hot spots of twelve moves gain over 5% at 5 s too. With hot spots of six moves, 0.8.0 still carries more. At 32 ToRs, where a random wiring joins half of all pairs, the gain at 5 s was under 5%. Each is one seed.
+
+### The floor has no room in two places
+
+On seed 5061 at 64 ToRs, `shift` at 50 ms drops 1.10 in 10,000 at 98% (1.04 before these changes, and the fixed wiring 0.80), and passes at 96%. `training` with notices at 5 s drops 1.07, and passes at 97%.
+`shift` passes at 98% on seed 1, and on seed 5062 at 128 ToRs. The notices' circuits light long after their traffic has ended: the planner is not told how long that will last.
+
+## Beside drains, pins and reservations
+
+| Trial | Result |
+|---|---|
+| 36 cases of `bench/search/changes.py` at 16 ToRs, with moves of 50 and 200 ms, against 0.8.0 | None of 31 was left dropping. Of 11 changes that 0.8.0 finishes, 3 were still waiting when the traffic ended. Three more cases dropped traffic before the change, where 0.8.0 had settled |
+| Six rehearsals by the full engine at 32 ToRs, with seven pins, two reservations, a drain of one job's spine and a killed leader, from half to 1.5 times the capacity, with notices and duplex links | Every promise held. The other pinned and reserved circuits never went dark, and the job moved. Five of the drains waited until the traffic had ended, two of them at half of the capacity. A new pin did too, once, under overload |
+
+Those that dropped have two demand-aware spines, and steady pairs of over one link, which waited 24 moves for their second circuits ([5066](bugs/5066-a-congested-pair-waited-24-moves.md)). Bytes dropped in each:
+
+| Further circuits wait only 4 moves if | Seed 5065 | 5077 | 5094 | `shift` ×5 at 98%, in 10,000 |
+|---|---|---|---|---|
+| (0.8.0) | 50 GB | 7.7 GB | 0.9 GB | |
+| Never | 298 | 15.2 | 2.2 | 0.88 |
+| **The sender's queues stand** | 274 | 15.2 | 2.2 | 0.88 |
+| Its traffic meets a full link at a relay | 224 | 17.2 | 0.4 | **1.77** |
+
+The second sign helps more, but it is also on near the limit of load, where it breaks the floor. So those fabrics still drop 2 to 5.5 times as much as on 0.8.0 while they settle.
