@@ -24,6 +24,8 @@ A host's other addresses are still tried at once.
 | 5,500 | Before | 8 | 11.8 to 22.9 | 2,900 to 6,200 | 2,100 to 4,400 |
 | | After | 8 | 10.3 to 11.8 | 1,900 to 2,800 | 1,100 to 1,400 |
 
+Later, at a load of 55 to 75, 12 more starts at 6,000 took 7.4 to 9.1 s, and four at 5,000 took 16 to 23 s. None was on an idle machine, and 4,500 was not tried again.
+
 **Cost.** By arithmetic: a process that has lost many peers at once finds them again by the kernel's resends or its next dial, within about 1 s, where it took up to half of that. A lost packet costs it as much meanwhile.
 
 **Test.** `DialTest.ManyThatAreUnansweredOpenOneSocketEach`, seen to fail first, and `AFewThatAreUnansweredOpenFurtherSockets`.

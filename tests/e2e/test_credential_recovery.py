@@ -11,6 +11,8 @@ from operator_support import Rig, delete_memos
 from test_access import REPLICAS, await_code, issue, token_path
 from test_revocation import OTHERS, await_metrics, cut_off_a_follower, home_with
 
+pytestmark = pytest.mark.cores(8)  # Eight commands at a time make the thousand revocations.
+
 
 def lose(folder, pattern):
     for each in folder.glob(f"data/{pattern}"):

@@ -7,9 +7,12 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from live_support import alive, wait_until
 from operator_support import connect, schedule
 from test_access import REPLICAS, await_code, issue
+
+pytestmark = pytest.mark.cores(4)  # A burst keeps three replicas busy, beside its sender.
 
 
 def send(rig, stack, holder, line, body="", length=None, node="controller:0"):
