@@ -21,6 +21,18 @@ class StallWatchTest : public testing::Test {
     return kNever;
   }
 
+  // The switch is busy, and is heard once in each period. Returns how often it comes to count as stalled.
+  int stalls_when_heard_each(Duration period, int periods) {
+    int stalls = 0;
+    for (int heard = 0; heard < periods; ++heard) {
+      for (const Time end = now_ + period; now_ < end; now_ += 100us)
+        stalls += watch_.advance(now_, kWatched, true).stalled ? 1 : 0;
+      watch_.reset(kWatched);
+    }
+    return stalls;
+  }
+
+  Time now_ = kStart;
   StallWatch watch_{Fabric()};
 };
 
@@ -59,6 +71,14 @@ TEST_F(StallWatchTest, ASlowOneIsGivenUpSoonerButNotWithinTwoRoundTrips) {
     EXPECT_GT(silence, 2 * round_trip + 1ms);
     EXPECT_LT(silence, 2 * round_trip + 4ms);
   }
+}
+
+TEST_F(StallWatchTest, ASlowOneThatIsOnlyBusyIsNotGivenUpAgainAndAgain) {
+  ASSERT_EQ(stalls_when_heard_each(25ms, 1), 1);
+  EXPECT_LE(stalls_when_heard_each(8ms, 100), 2);
+  EXPECT_TRUE(watch_.slow(kWatched));
+  EXPECT_EQ(stalls_when_heard_each(25ms, 2), 2);
+  EXPECT_EQ(stalls_when_heard_each(4ms, 1), 1);
 }
 
 TEST_F(StallWatchTest, AnIdleSwitchIsNotAsked) {

@@ -8,24 +8,26 @@ namespace heliostat {
 StallWatch::StallWatch(const Fabric& fabric)
     : ask_after_(fabric.control.report_period / 2),
       patience_(std::max(3 * ask_after_, fabric.control.stuck_after / 4)),
-      haste_(std::chrono::ceil<std::chrono::microseconds>(patience_ / 9)),
+      least_allowance_(std::chrono::ceil<std::chrono::microseconds>(patience_ / 9)),
       room_(static_cast<std::int64_t>((fabric.demand_aware.spines + 2) / 4)),
       called_in_(fabric.spine_count()),
       switches_(fabric.spine_count()),
-      slow_until_(fabric.spine_count(), kLongAgo) {}
+      slow_until_(fabric.spine_count(), kLongAgo),
+      allowances_(fabric.spine_count(), least_allowance_) {}
 
 StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool device_silent) {
   Silence& silence = switches_[spine];
   const bool called = std::exchange(called_in_[spine], roll_calls_) != roll_calls_;
-  if (silence.stalled && (device_silent || now >= silence.long_at)) slow_until_[spine] = now + kSlowFor;
+  if (silence.stalled) note_length(now, spine, device_silent);
   if (now >= slow_until_[spine]) slow_until_[spine] = kLongAgo;
   if (!(busy || slow(spine)) || silence.stalled) return {.ask = called};
   if (!device_silent) {
-    if (silence.ask_at == kNever) silence.ask_at = now + (slow(spine) ? haste_ : ask_after_);
+    const Duration allowance = slow(spine) ? allowances_[spine] : patience_;
+    if (silence.ask_at == kNever) silence.ask_at = now + std::min(allowance, ask_after_);
     if (now < silence.ask_at) return {.ask = called, .next = silence.ask_at};
     const bool ask = silence.overdue_at == kNever;
     if (ask) {
-      silence.overdue_at = now + std::max(slow(spine) ? haste_ : patience_, 2 * round_trip_);
+      silence.overdue_at = now + std::max(allowance, 2 * round_trip_);
       silence.long_at = now + std::max(patience_, 2 * round_trip_);
     }
     if (now < silence.overdue_at) return {.ask = ask || called, .next = silence.overdue_at};
@@ -38,14 +40,23 @@ StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool de
   if (room_ <= 0 && !answered_) return {};
   --room_;
   silence.stalled = true;
-  if (device_silent || now >= silence.long_at) slow_until_[spine] = now + kSlowFor;
+  note_length(now, spine, device_silent);
   return {.stalled = true};
 }
 
+void StallWatch::note_length(Time now, SpineId spine, bool device_silent) {
+  if (!device_silent && now < switches_[spine].long_at) return;
+  switches_[spine].was_long = true;
+  slow_until_[spine] = now + kSlowFor;
+}
+
 bool StallWatch::reset(SpineId spine) {
-  const bool was_stalled = std::exchange(switches_[spine], {}).stalled;
-  if (was_stalled) ++room_;
-  return was_stalled;
+  const Silence silence = std::exchange(switches_[spine], {});
+  if (!silence.stalled) return false;
+  ++room_;
+  Duration& allowance = allowances_[spine];
+  allowance = std::clamp(silence.was_long ? allowance / 2 : allowance * 2, least_allowance_, patience_);
+  return true;
 }
 
 }  // namespace heliostat

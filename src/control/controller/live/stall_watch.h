@@ -11,7 +11,9 @@ namespace heliostat {
 // A switch that has stalled is likely to do so again, so it counts as slow until a second has passed without
 // a stall. The planner leaves it idle if it can, so a slow switch is watched as if it were busy. Otherwise it
 // would take needs to find out that it still stalls. Its moves also go elsewhere after a sixth of the usual
-// silence, though only a silence of the usual length keeps it slow.
+// silence, though only a silence of the usual length keeps it slow. A switch with a long queue of work is
+// often silent for that sixth. So its allowance doubles whenever it answers within the usual time after all,
+// and halves when it does not.
 //
 // Silence is timed from a question, so a leader that was paused blames nobody. When over a quarter of the
 // switches are late, the delay may be in the network or the leader. So all are then asked, and the late ones
@@ -46,12 +48,15 @@ class StallWatch {
     Time overdue_at = kNever;
     Time long_at = kNever;  // When a switch that is not slow would be overdue.
     bool stalled = false;
+    bool was_long = false;
     std::uint64_t roll_call = 0;  // The one that it waits for.
   };
 
+  void note_length(Time now, SpineId spine, bool device_silent);
+
   Duration ask_after_;
   Duration patience_;
-  Duration haste_;  // Stands for both of those at a slow switch.
+  Duration least_allowance_;
   Duration round_trip_{};
   std::int64_t room_;  // How many more switches may count as stalled without a roll call.
   std::uint64_t roll_calls_ = 0;
@@ -59,6 +64,7 @@ class StallWatch {
   IdVector<SpineId, std::uint64_t> called_in_;
   IdVector<SpineId, Silence> switches_;
   IdVector<SpineId, Time> slow_until_;
+  IdVector<SpineId, Duration> allowances_;  // Bounds `ask_after_` and `patience_` while a switch is slow.
 };
 
 }  // namespace heliostat
