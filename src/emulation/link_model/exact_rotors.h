@@ -133,8 +133,10 @@ class ExactRotors final : public RotorSolver {
     float part = 0;
     float refused = 0;
   };
+  // The ToRs to which relays carry flows.
+  std::vector<TorId> flow_receivers_;
   std::vector<Sprayed> sprayed_;    // In order of source.
-  std::vector<float> unused_;       // Of each uplink, once relays have refused flows.
+  std::vector<float> unused_;       // Of each uplink of their sources, once relays have refused flows.
   std::vector<float> asked_;        // Of each link, by those flows.
   std::vector<Relaying> relaying_;  // In order of source.
   IdVector<TorId, bool> at_risk_ = IdVector<TorId, bool>(tors_);  // Phases could overfill a link into it.

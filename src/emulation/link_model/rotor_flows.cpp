@@ -1,6 +1,7 @@
 // Flows yield to a relay whose link onward is full, and take the relays that have room. That matters where
 // slots do not divide evenly: a source may have two links to a relay that has only one to the receiver.
 #include <algorithm>
+#include <utility>
 
 #include "emulation/link_model/exact_rotors.h"
 
@@ -28,7 +29,8 @@ void ExactRotors::fit_flows_to_relays() {
 // The static ones count for a little less than they carry, as equal flows seldom fill all their routes.
 bool ExactRotors::find_room_for_flows() {
   const float on_statics = 0.9F * statics_;
-  for_flows_.resize(links_.size());
+  for_flows_ = elastic_;
+  flow_receivers_.clear();
   bool any = false;
   for (const TorId dst : lossy_.ids()) {
     const std::size_t first = *links_.into(dst).begin();
@@ -36,6 +38,8 @@ bool ExactRotors::find_room_for_flows() {
       return std::max(capacity_[first + relay] - (arriving_[first + relay] - elastic_[first + relay]), 0.0F);
     };
     const float flows = sum_of(tors_, [&](std::size_t relay) { return elastic_[first + relay]; });
+    if (flows == 0) continue;
+    flow_receivers_.push_back(dst);
     const float all_room = flows > 0 ? sum_of(tors_, room) : 0;
     for (std::size_t relay = 0; relay < tors_; ++relay) {
       const std::size_t link = first + relay;
@@ -50,7 +54,9 @@ bool ExactRotors::find_room_for_flows() {
 
 void ExactRotors::cut_flows_to_room() {
   unused_.resize(links_.size());
-  for (const TorId src : lossy_.ids()) {
+  for (TorId last = kNoTor; const Sprayed& flows : sprayed_) {
+    const TorId src = flows.src;
+    if (std::exchange(last, src) == src) continue;
     const float pool = sum_of(tors_, [&](std::size_t relay) { return room_[(src.value * tors_) + relay]; });
     for (const std::size_t uplink : links_.uplinks(src))
       unused_[uplink] = pool > 0 ? room_[uplink] * tor_spare_[src] / pool : 0;
@@ -65,13 +71,15 @@ void ExactRotors::cut_flows_to_room() {
       unused_[uplink] += refused;
     }
   }
-  for (std::size_t link = 0; link < elastic_.size(); ++link) {
-    const float refused = std::max(elastic_[link] - for_flows_[link], 0.0F);
-    elastic_[link] -= refused;
-    arriving_[link] -= refused;
-    if (refused <= capacity_[link] * kRounding) continue;
-    flows_queued_[TorId(link / tors_)] +=
-        std::min(capacity_[link], in_mbps(fabric_.rotor_link())) * in_us(fabric_.rotors.slot);
+  for (const TorId dst : flow_receivers_) {
+    for (const std::size_t link : links_.into(dst)) {
+      const float refused = std::max(elastic_[link] - for_flows_[link], 0.0F);
+      elastic_[link] -= refused;
+      arriving_[link] -= refused;
+      if (refused <= capacity_[link] * kRounding) continue;
+      flows_queued_[dst] +=
+          std::min(capacity_[link], in_mbps(fabric_.rotor_link())) * in_us(fabric_.rotors.slot);
+    }
   }
 }
 
