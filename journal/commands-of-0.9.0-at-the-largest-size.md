@@ -22,10 +22,60 @@
 With classes, a fifth of the time went on asking whether the servers keep up, which visits every class, at each change of a rate. It is now asked once.
 Other changes came between the two runs, and took a sixth off the rehearsal without classes too. So the profile is the better measure of that gain.
 
-**Left: the fast engine grows faster than its input.** Eight times the rows took 37 times as long, and 28 times in 0.8.0. It then holds 3.5 GB. A profile, taken with classes, had nothing else above 7%. Misses of the cache are a guess.
+### The fast engine seemed to grow faster than its input
 
-**Left: `capacity` did not finish in 80 s of wall time** on half an hour of 60,000 flows with heavy tails, at any of 64, 512, 4,096 and 32,768 ToRs, with three threads. It had used 72 to 126 core-seconds.
+Eight times the rows took 37 times as long, and 28 times in 0.8.0. It then holds 3.5 GB. A profile, taken with classes, had nothing else above 7%. The first guess was misses of the cache, and it was wrong.
+
+The larger run is overloaded. A rotor's cycle grows with the ToRs, so at 32,768 the default buffer of 128 MiB is full when the rotors are 14% loaded, as `fabric check` warns.
+ToRs with a backlog are served in steps, and the link model looks for other paths for their bytes. These are 0.2 s of `noisy` on one thread, one run each, at a load average near 120:
+
+| ToRs | `--load` | `buffer_mib` | Rows | Dropped | Core-seconds | µs a row |
+|---|---|---|---|---|---|---|
+| 4,096 | 1 | 128 | 582,000 | None | 2.5 | 4.2 |
+| 8,192 | 1 | 128 | 1,162,000 | None | 5.1 | 4.4 |
+| 16,384 | 1 | 128 | 2,322,000 | 0.02% | 23 | 9.9 |
+| 32,768 | 1 | 128 | 4,626,000 | 25% | 85 | 18 |
+| 32,768 | 1 | 1,024 | 4,626,000 | None | 24 | 5.1 |
+| 4,096 | 1 | 16 | 582,000 | 15% | 9.4 | 16 |
+| 4,096 | 0.25 | 128 | 198,000 | None | 1.0 | 5.0 |
+| 32,768 | 0.25 | 128 | 1,574,000 | None | 10 | 6.5 |
+
+With the buffer in proportion to the ToRs, eight times the rows take 9 to 10 times as long, overloaded or not. No function had over 5.5% of the slowest run. Nothing was changed.
+
+### `capacity` on half an hour of 60,000 flows
+
+With heavy tails and three threads, it did not finish in 80 s of wall time at any of 64, 512, 4,096 and 32,768 ToRs. It had used 72 to 126 core-seconds.
 Up to 4,096 ToRs it had finished its first pass, and at 32,768 about a third. At 64, half of the time was in `ExactRotors` and `FixedPoint`, which share out the rotors again as flows come and go.
+
+A like trace was made again: random pairs, 33 flows a second, and sizes from 10 MB by a Pareto law of shape 1.1. One rehearsal on one thread, in seconds of user time, before the change below at 64 ToRs:
+
+| ToRs | 7,500 flows | More flows, at the same rate |
+|---|---|---|
+| 64 | 1.7 | 60,000: 13.5 |
+| 512 | 1.0 | Not run |
+| 4,096 | 3.8 | 30,000: 15.7 |
+| 32,768 | 15.6 | Not run |
+
+So the time follows the flows, and they do not pile up: at 64 ToRs the p99 of completion is 1.3 ms at both lengths. The 60,000 in an eighth of the time took 22.5.
+The search is slow because it is 14 such rehearsals. A trace of flows cannot be cut into windows, and a load that is carried must be played to its end.
+
+**One change.** At 64 ToRs, 24% of the time was in `find_room_for_flows` and `cut_flows_to_room`. They went through every pair of ToRs in each round, though only a flow or two was under way. They now visit the flows' sources and receivers.
+
+| Input, each with a new seed | Before | After |
+|---|---|---|
+| 15,000 such flows, 64 ToRs | 3.30 | 2.52 |
+| 4,000, 128 ToRs | 3.06 | 2.23 |
+| `capacity --policy adaptive` on 1,500, 64 ToRs | 15.6 | 11.3 |
+| 8,000 in one second, 50 ToRs | 0.36 | 0.32 |
+| `flows` with `squeeze`, 72 ToRs | 0.41 | 0.40 |
+| `collective`, 48 ToRs | 0.41 | 0.42 |
+
+Every result file was the same byte for byte, on those, on `incast` at 100 ToRs, on `flows` at 23, and in the full engine at 40. Above 128 ToRs, generated rotors have another solver, and gain nothing.
+No test was added, since only time changes. The count of work that paces the link model was left alone, as results depend on it.
+
+**Left.** `capacity --policy adaptive` on 60,000 flows at 64 ToRs now ends after 181 core-seconds, or 109 s of wall time with two threads. Without `--policy`, it searches four.
+`send_all` and `FixedPoint` still pass over all links in each round, which was a fifth of the time. In large fabrics, a lone flow costs more the more ToRs there are: 0.5 ms at 4,096, and 2 ms at 32,768.
+At 4,096, `Fillers::step` has 20% and `ReceivingTors::Load` 18%. At 32,768, the latter has 35%, and `CircuitSolver::gather` and `RateNews::find_changes` 9% each. None of those was tried.
 
 ## A running cluster
 
