@@ -45,7 +45,7 @@ more files open at rest, as it keeps its API's connections.
 
 ## An hour with nothing killed
 
-A model that tested the core ran this on `c8d89285`, and [the manual](../docs/performance.md#memory) has the figures. It had 805,000 epochs and 83 terms. Open files stayed at 56 to 58 for a replica and 72 to 74 for a host.
+A model that tested the core ran this on `c8d89285`, and [a later entry](last-timings.md#figures-that-left-the-manual) has the figures. It had 805,000 epochs and 83 terms. Open files stayed at 56 to 58 for a replica and 72 to 74 for a host.
 The data folders stayed at 62 MiB from minute 40, and `nodes.log` reached 358 kB. Three times filled to 16 MiB in another cluster, it moved each time, and the nodes went on in the new one.
 
 Replicas were not flat. In the last 20 minutes they grew by 2 to 17 MiB, and the history of circuits accounts for about 6. The rest came in steps, which are taken to be spells as leader.
