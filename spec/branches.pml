@@ -5,8 +5,9 @@
  * Checked: a follower ends with its leader's very entries; a leader holds every write that was acknowledged since the
  * copies were put back; and a leader never takes a switch's epoch for one of its own log unless it is.
  *
- * A real log lists only its last branches, so it cannot compare itself with one that is far behind. A voter that can see
- * both may then say that the older is only the start of the newer. That is checked too: its word is never wrong.
+ * A real log lists only its last branches, so it cannot compare itself with one that is far behind, and needs a majority
+ * to prevail over it. A voter that can see both may say that the older is only the start of the newer. That is checked
+ * too: its word is never wrong.
  *
  * A unanimous election starts a branch, named by the entry that opens its term. An election, its entry and the commit of
  * that entry are one step here; restart.pml has them apart.
@@ -45,9 +46,20 @@ hidden byte i, kept, parting;
 #define PREVAILS(a, b) (ABANDONED(a, b) && (!ABANDONED(b, a) || SIDES(0, a, b) + SIDES(1, a, b) + SIDES(2, a, b) >= 2))
 #endif
 #ifdef THE_HIGHER_TERM_WINS
-#define GRANTS(v, c) (LAST(c) >= LAST(v))
+#define GRANTS_IN_SIGHT(v, c) (LAST(c) >= LAST(v))
 #else
-#define GRANTS(v, c) (PREVAILS(c, v) || !ABANDONED(v, c) && LAST(c) >= LAST(v))
+#define GRANTS_IN_SIGHT(v, c) (PREVAILS(c, v) || !ABANDONED(v, c) && LAST(c) >= LAST(v))
+#endif
+
+/* a lists only its last LISTED branches, and b has none of them. */
+#define LISTED 2
+#define COUNT(set) (HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5) + HAS(set, 6) + HAS(set, 7))
+#define OUT_OF_SIGHT(a, b) (COUNT(BRANCHES(a) & ~holds[b]) >= LISTED)
+#define SHARES(w, a, b) ((BRANCHES(w) & holds[a] & ~holds[b]) != 0)
+#ifdef OUT_OF_SIGHT_IS_BEHIND
+#define GRANTS(v, c) (OUT_OF_SIGHT(c, v) -> LAST(c) >= LAST(v) : GRANTS_IN_SIGHT(v, c))
+#else
+#define GRANTS(v, c) (OUT_OF_SIGHT(c, v) -> SHARES(0, c, v) + SHARES(1, c, v) + SHARES(2, c, v) >= 2 : GRANTS_IN_SIGHT(v, c))
 #endif
 #define MOST(a, b) ((a) > (b) -> (a) : (b))
 
@@ -152,9 +164,9 @@ inline verify_switch() {
 
 /* b's log is the start of v's, and a has a branch of v's that b lacks. */
 #ifdef ANY_SHARED_BRANCH_LINKS
-#define LINKS(v, a, b) ((BRANCHES(v) & holds[a] & ~holds[b]) != 0)
+#define LINKS(v, a, b) SHARES(v, a, b)
 #else
-#define LINKS(v, a, b) ((holds[b] & ~holds[v]) == 0 && (BRANCHES(v) & holds[a] & ~holds[b]) != 0)
+#define LINKS(v, a, b) ((holds[b] & ~holds[v]) == 0 && SHARES(v, a, b))
 #endif
 
 inline link(v, a, b) { d_step { LINKS(v, a, b); assert((holds[b] & ~holds[a]) == 0) } }
