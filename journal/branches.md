@@ -21,5 +21,6 @@ The first three were weighed on paper only. `THE_HIGHER_TERM_WINS` in `spec/bran
 
 **Eight branches are listed.** A disk that has missed more cannot show what it shares. At first it simply counted as empty, and a test with nine power cuts in the abandoned history
 showed the true voters giving way. Now such a disk gives way only to a leader or a majority. If it is in the majority itself and nobody leads, the operator chooses.
+Two bugs sat at the edge of that list: [5161](bugs/5161-an-old-disk-at-the-edge-of-sight.md) and [5163](bugs/5163-idle-power-cuts-hid-a-fork.md).
 
 **What branches do not order.** Generations and changes of voters come first, because the switches go by them. Copies from before a change of voters look exactly like replaced voters on old disks, which must lose.

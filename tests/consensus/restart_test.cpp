@@ -1,4 +1,6 @@
 // Old disks, empty disks, and what it takes to resume.
+#include <gtest/gtest-spi.h>
+
 #include "consensus/cluster_fixture.h"
 
 namespace heliostat {
@@ -125,14 +127,61 @@ TEST_F(Five, AForcedResumeKeepsTheBestSurvivingLogWhicheverReplicaIsAsked) {
   EXPECT_THAT(history(4).payloads, ElementsAre("a"));
 }
 
-// The parameter is the number of power cuts that the old disk has missed, before the last two.
-class ThreeBesideAnOldDisk : public Three, public testing::WithParamInterface<std::size_t> {
+class ThreeInPowerCuts : public Three {
  protected:
   void cut_power() {
     for (const int id : {0, 1, 2}) restart(id);
     ASSERT_TRUE(settle());
   }
+  // Only the winner stores the entries that open these terms.
+  void fail_many_elections() {
+    network = [&](int, int, const RaftMessage& message) {
+      return std::holds_alternative<Append>(message.body) ? std::vector<Duration>{} : std::vector{hop};
+    };
+    for (const int id : {0, 1, 2}) restart(id);
+    run_for(6s);
+    network = {};
+  }
+  // Plays a history, and abandons it for one with another payload. Its best disk then returns in a power cut.
+  // If nobody leads, that disk is emptied, as the operator is told to.
+  std::vector<std::string> payloads_after_abandoning(const std::function<void()>& play) {
+    EXPECT_TRUE(commit("first") && settle());
+    const std::map<int, DiskImage> copies{{0, machine(0).disk}, {1, machine(1).disk}, {2, machine(2).disk}};
+    play();
+    const int best = std::ranges::max(
+        {0, 1, 2}, {}, [&](int id) { return raft(id).latest_members().branches.last().first.index; });
+    const DiskImage abandoned = machine(best).disk;
+    for (const auto& [id, copy] : copies) restart_with(id, copy);
+    referee = {};
+    EXPECT_TRUE(settle() && commit("kept") && settle());
+    for (const int id : {0, 1, 2}) restart(id);
+    restart_with(best, abandoned);
+    referee = {};
+    if (!settle()) {
+      EXPECT_THAT(raft(best).why_unavailable(), HasSubstr("different histories"));
+      restart_with(best, {});
+      EXPECT_TRUE(settle());
+    }
+    return history(best).payloads;
+  }
 };
+
+TEST_F(ThreeInPowerCuts, ResumeAfterMoreFailedElectionsThanALogLists) {
+  ASSERT_TRUE(commit("first") && settle());
+  fail_many_elections();
+  ASSERT_GT(referee.elections(), Branches::kMostKept + 1);
+  ASSERT_TRUE(settle());
+  for (const int id : {0, 1, 2}) EXPECT_THAT(history(id).payloads, ElementsAre("first"));
+}
+
+// Expected to fail (bug 5163). That disk looks just like the winner's in the test above.
+TEST_F(ThreeInPowerCuts, LoseNothingToAnAbandonedHistoryOfFailedElections) {
+  const std::vector<std::string> payloads = payloads_after_abandoning([&] { fail_many_elections(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(payloads, Contains("kept")), "kept");
+}
+
+// The parameter is the number of power cuts between the old disk and the others, less two.
+class ThreeBesideAnOldDisk : public ThreeInPowerCuts, public testing::WithParamInterface<std::size_t> {};
 
 // Bug 5161. One more branch can put the old disk out of one voter's sight, and not of the other's.
 TEST_P(ThreeBesideAnOldDisk, ResumeThoughOneLacksTheLastElection) {
@@ -149,6 +198,13 @@ TEST_P(ThreeBesideAnOldDisk, ResumeThoughOneLacksTheLastElection) {
 
   ASSERT_TRUE(settle());
   for (const int id : {0, 1, 2}) EXPECT_THAT(history(id).payloads, ElementsAre("first", "last"));
+}
+
+TEST_P(ThreeBesideAnOldDisk, LoseNothingToAnAbandonedHistoryOfPowerCuts) {
+  const auto cut_power_often = [&] {
+    for (std::size_t cut = 0; cut < GetParam() + 2; ++cut) cut_power();
+  };
+  EXPECT_THAT(payloads_after_abandoning(cut_power_often), ElementsAre("first", "kept"));
 }
 
 INSTANTIATE_TEST_SUITE_P(OfAnyAge, ThreeBesideAnOldDisk,

@@ -322,6 +322,7 @@ class Raft {
   void promote_learner();
   void count_absences();
   void swap_voter();
+  void prove_branches();
   void settle_members();
   Result<> change_members(Membership members);
   [[nodiscard]] std::string objection_to_unanimity() const;

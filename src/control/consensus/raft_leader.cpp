@@ -93,6 +93,7 @@ void Raft::lead() {
   count_absences();
   if (leading()) {
     pacer_.leader_is_working();
+    prove_branches();
     promote_learner();
     swap_voter();
   }
@@ -100,6 +101,15 @@ void Raft::lead() {
     leader_state_->start_round();
     broadcast_at_ = pacer_.now() + pacer_.heartbeat();
   }
+}
+
+// After a power cut, only a later proposal shows that a branch committed. An idle log would in time list none
+// that it knows to have, and could then not tell another history from its own. So it gets a fragment that
+// applies nothing.
+void Raft::prove_branches() {
+  const std::optional<Branch>& previous = log_.members().branches.newest_first[1];
+  if (previous && !log_.unused() && log_.last_proposal() < previous->first.index)
+    log_.append({term_, Fragment{.bytes = "", .last = false}});
 }
 
 void Raft::replicate(std::optional<ReplicaId> unpaced) {
