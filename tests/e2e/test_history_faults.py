@@ -431,12 +431,16 @@ def test_a_reservation_or_release_is_undone_only_if_it_may_be_lost(tmp_path, und
     assert [not case for case in reservations_only_granted(history_of(tmp_path, "", *undoing, *events))] == sound
 
 
-@pytest.mark.parametrize("gbps, wired, sound", [(200, [0, 1], False), (300, [0, 1], True), (200, [0, 5], True)])
-def test_a_higher_priority_excuses_an_end_only_if_both_cannot_fit(tmp_path, gbps, wired, sound):
+@pytest.mark.parametrize("gbps, wired, pinned, sound", [
+    (200, [0, 1], False, False), (300, [0, 1], False, True), (200, [0, 5], False, True), (200, [0, 1], True, True),
+])
+def test_a_higher_priority_excuses_an_end_only_if_both_cannot_fit(tmp_path, gbps, wired, pinned, sound):
     higher = {**job_at(3, "reserve"), "job": "b", "priority": 1, "pairs": [[0, 1, gbps]]}
     shows = [show_at(at, [wired]) for at in (2, 4)]
     for show in shows:
         show["reply"]["epoch"] = 1
+        for spine in show["reply"]["spines"]:
+            spine["pins"] = spine["committed"] * pinned
     history = history_of(tmp_path, "", job_at(1, "reserve"), list_at(2, ["a"]), higher, list_at(4, ["b"]), *shows)
     history.setup.update(tors=8, hosts=2, spines={"demand_aware": [6, 7, 8]})
     assert any(priorities_end_no_more(history)) != sound
