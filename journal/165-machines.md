@@ -205,4 +205,4 @@ Nothing here has yet been tried against these, but for the variants above.
 3. **A leader that stalls.** It is behind the one run of `drift` whose p99 was never: [bug 4681](bugs/4681-a-stalling-replica-takes-the-lead.md). One that only loses a quarter of its time keeps the lead, and doubles `report` and `prepare`.
 4. **The queue at 16,384 ToRs.** This is the one miss that noise does not explain.
 
-The questions that this left are in [a-thousand-machines.md](a-thousand-machines.md).
+The questions that this left are in [500-machines.md](500-machines.md).

@@ -7,6 +7,6 @@ So nothing relieved them, or the six gateways that carried their frames.
 
 **Fix.** Every host of a fabric of 1,024 ToRs or more does so.
 
-**What is left.** Emulating `squeeze` still fills such machines, and the link model's thread. See [a-thousand-machines.md](../a-thousand-machines.md).
+**What is left.** Emulating `squeeze` still fills such machines, and the link model's thread. See [500-machines.md](../500-machines.md).
 
 **Test.** `Grain.ASmallHostOfALargeFabricDoesTheSame`. Without the fix, its late host sends as many frames a second as when it is prompt.
