@@ -11,7 +11,7 @@ A model that wrote none of the changes since 24750c4a read their tests, tried to
 | Whole turns for a starved command | As strict. A turn grows only while the command is ready and has had under 10 ms of a core. The numbers of turns and the messages are the same |
 | `RemembersEveryFallWheneverItIsFiled` sorts first | As strict on pairs and rates. The order was changed on purpose, and a new test holds it. No reader of the list needs the old order |
 | Slow optics | No assertion changed. Set-up moved into a helper, and six tests were added |
-| The record checker leaves out a spine where the pair is pinned | **Looser, and right.** A job never takes a pinned circuit, so that spine was never sure. It excuses one spine for each pin, in one check. The manual has said so only since 784918dc |
+| The record checker leaves out a spine where the pair is pinned | **Looser, and right.** A job never takes a pinned circuit, so that spine was never sure. It excuses one spine for each pin, in one check, and a new case tests that. The manual has said so only since 784918dc |
 | `drops_have_cause` | Stricter: a pause excuses drops from 0.5 s, and not from 0.1 |
 | The fault trials' limit (4863) | Stricter: a second again, with the same seed |
 | A rotor's drain under pauses (3291) | Stricter: no longer expected to fail |
@@ -20,7 +20,7 @@ A model that wrote none of the changes since 24750c4a read their tests, tried to
 | Two files of live tests claim 4 and 8 cores | No assertion or limit changed, but they meet less load from other tests |
 | `spec/branches.pml`, `bench/machines`, the frozen bytes of version 11, the tests of 5021 and 5162 | Only additions, and sizes by program. No check was loosened |
 
-Only `LongRound` and 5161 were run with their fixes taken out. The other verdicts rest on reading.
+Only `LongRound`, 5161 and 5163 were run with their fixes taken out. The other verdicts rest on reading.
 
 ## A voter's word on an old disk (5161)
 
@@ -36,15 +36,19 @@ Another cluster's log shares no branch, so it has no word to give.
 
 Generations and changes of voters were judged by reading only.
 
-### The loss is older (5163)
+### The loss is older
 
-It also showed with real processes, on this release and on 0.8.0. Copy every data folder, and cut the power of the idle controllers ten times. Put all the copies back, and drain a spine. In the next power cut, one disk of the abandoned history returns.
+It is bug [5163](bugs/5163-idle-power-cuts-hid-a-fork.md). It also showed with real processes, on this release before its fix and on 0.8.0. Copy every data folder, and cut the power of the idle controllers ten times. Put all the copies back, and drain a spine. In the next power cut, one disk of the abandoned history returns.
 That disk led, the drain was gone, and `status` was healthy.
 
 After a power cut, a branch is known to have committed only if a proposal follows it. With none, the disk did not count as out of sight, so the higher term won.
 
 The reviewer's first idea was to count the oldest of eight branches as committed. That turned all six losses into stalls, and passed all 305 tests of consensus. But it has a cost that none of them shows.
 If appends are lost for three seconds after one power cut, while votes pass, one replica stores eight elections that never commit. Nobody was elected after that, with every disk intact, in 12 of 14 such cases. Without the idea all 14 resume.
+
+**The fix that was kept** adds an empty fragment to an idle log. The reviewer suggested it, but did not write it. With it, none of the 726 clusters loses an entry, 16 elect nobody as the manual says, and all 14 cases of lost appends resume.
+The real processes now stop, and name the folder to move. By reading, the fragment comes only after the term's first entry has been applied, and neither the applier nor the keyring's look-ahead takes it for a payload.
+It was not tried beside a snapshot or an upgrade. An abandoned history that ends in failed elections still wins, and is listed as open.
 
 ## A dry run under a ration (5121)
 
@@ -61,7 +65,7 @@ With `--force` the restart does happen, and nothing is dropped afterwards. The f
 
 ## As a user
 
-All are rehearsals, on seeds or traffic that the changes' authors had not used.
+All are rehearsals, on seeds or traffic chosen for this review, and with the program as it was at 784918dc.
 
 | Trial | Before | Now |
 |---|---|---|
