@@ -3,7 +3,7 @@
 A model that wrote none of the product listed what the brief and the manual promise, recorded what clients sent and got back under faults, and judged the records.
 [The list for 0.7.0](promises-of-0.7.0.md#the-list) still stands. This page has what is new, what is narrower, and the counts. All runs shared 32 cores with builds, at load averages of 50 to 240.
 
-**None of the five promises was broken.** One wrong answer was found, [bug 5121](bugs/5121-a-dry-run-under-a-ration-is-blocked.md).
+**None of the five promises was broken.** One wrong answer was found, [bug 5121](bugs/5121-a-dry-run-under-a-ration-is-blocked.md). After its fix, three dry runs under a ration said `done`, as the drains then were.
 
 ## How it was checked
 
@@ -29,7 +29,7 @@ A model that wrote none of the product listed what the brief and the manual prom
 | A gateway that stalls or dies ends no session and costs no byte | CHANGELOG.md | Two and four gateways, often hit beside a host or switch; `drops_have_cause` for stalls | Held for stalls. For deaths, only that bytes balance and no link was dark |
 | Bytes sent into a process that pauses for less than a lease still arrive | promises.md | `drops_have_cause`, which now excuses no pause of under 0.5 s | Held. **0.8.0 fails it,** by 296 GB in one recording |
 | A change of leader to the calmest replica loses nothing | architecture.md | The leader was stalled until it handed over. It or its successor was then hit at once, and came back with any disk | Held |
-| Under a ration, requests keep their promises, and `record` has all the traffic | planning.md | Mixed requests and single trials, with a slowed planner and pairs of 12 ms | Held, but for bug 5121 |
+| Under a ration, requests keep their promises, and `record` has all the traffic | planning.md | Mixed requests and single trials, with a slowed planner and pairs of 12 ms | Held, once bug 5121 was fixed |
 | On slow optics, a pin, schedule or job displaces the circuits that keep ports lit, and a drained part gets none | equipment.md | Moves of 50 ms, and of 200 ms on two stages of duplex devices | Held |
 | The judge's thread moves nothing itself, and replay stays exact | planning.md | Mixed requests and rehearsals at 272 ToRs, with changes that wait. Nothing shows from outside that the thread ran | Held |
 | Waves keep the five promises | [waves.md](waves.md) | Rehearsals of `shift` at 1.9 times its load. Nothing shows from outside whether a wave was held | Held |
@@ -56,7 +56,7 @@ A model that wrote none of the product listed what the brief and the manual prom
 | 4 | A ToR, static or rotor part on trial returns after twice `quiet_after_ms` | No, but in 0.8.0 it dropped traffic, as bug 3295 |
 | All | `--control-only` counts no dark links. promises.md said that every live run does, and is corrected | No, but the option is new |
 | Overload | Hosts hold brief pairs back, and a removal then waits five seconds | Yes |
-| Overload | A dry run can then say `blocked` wrongly | No: bug 5121 |
+| Overload | A dry run counts those pairs as evenly spread, so it can find room that the real request does not | No |
 | Hand-overs | A second one for stalls takes up to 3 s, and a third up to 12. The manual no longer says that a leader with bad links hands over only once | No |
 | Slow optics | Short hot spots get no circuit. Announced traffic can get fewer | The first. The second is a known issue |
 | Restarts | `cluster restart` waits up to 60 s for room, and for a lease after each switch | Yes |
@@ -71,34 +71,35 @@ So wrong figures can cost only time. The models say nothing about that, and only
 
 ## The counts
 
-These are of `24750c4a` and later commits up to `118dc006`. They leave out runs that [the tools themselves spoilt](#what-failed-and-why).
+These are of `24750c4a` and later commits up to `c58a0b65`. They leave out runs that [the tools themselves spoilt](#what-failed-and-why).
+The last set was 19 runs on `c58a0b65`, with fresh seeds, and all passed: eleven of mixed requests, two lifecycles, three histories, ten rehearsals as one, the killed growths and the race for a limit. Later changes are not covered.
 
 | Record | Runs | Requests and notices | Reads and probes | Forgeries caught |
 |---|---|---|---|---|
-| Mixed requests | 26 | 10,427 | 37,721 | 415 of 415 |
-| Lifecycles | 6 | 3,510 | 4,500 | 60 of 60 |
-| Histories | 6 | 9,882 | 12,102 | All, on the stored records |
-| Rehearsals | 15 | | | |
+| Mixed requests | 37 | 14,598 | 53,522 | 589 of 589 |
+| Lifecycles | 8 | 4,717 | 6,630 | 80 of 80 |
+| Histories | 9 | 14,986 | 18,890 | All, on the stored records |
+| Rehearsals | 25 | | | |
 
 | Fault | Mixed requests | Lifecycles | Histories |
 |---|---|---|---|
-| Killed or stopped, and back with its disk | 358 | 48 | 28 |
-| Back with an old disk; an empty one; a damaged one | 56; 65; 10 | 40; 12; 0 | 7; 10; 2 |
-| Paused | 80 | 43 | 229 |
-| Spells of repeated stalls | 489, with over 6,100 stalls | 26 | Among the pauses |
-| Cut off, or the network split | 79 | 34 | 15 |
-| Syncs that hang | 28 | | |
-| Hand-overs for stalls | 57, among 439 terms | | |
-| Upgrades from 0.8.0 and on to the next release; growths | 3; 0 | 6; 12 | |
-| Restarts and growths interrupted | | 30 | |
+| Killed or stopped, and back with its disk | 449 | 59 | 45 |
+| Back with an old disk; an empty one; a damaged one | 78; 89; 15 | 61; 17; 0 | 14; 13; 2 |
+| Paused | 112 | 54 | 356 |
+| Spells of repeated stalls | 655, with over 8,100 stalls | 35 | Among the pauses |
+| Cut off, or the network split | 109 | 45 | 22 |
+| Syncs that hang | 44 | | |
+| Hand-overs for stalls | 76, among 589 terms | | |
+| Upgrades from 0.8.0 and on to the next release; growths | 5; 0 | 8; 16 | |
+| Restarts and growths interrupted | | 40 | |
 
 | Promise | Cases in mixed requests | In lifecycles | In histories | Verdict |
 |---|---|---|---|---|
-| 1. No dark link | 1,252 | 971 | 110,834 | Held |
-| 2. Epochs rise, and commits last | 84,034 | 117,789 | 198,364 | Held |
-| 3. Every pair stays reachable | 1,989 | | 10,885 | Held |
-| 4. Nothing is guessed | 99 | | 625 | Held |
-| 5. Every byte is counted | 26 | 72 | 91 | Held |
+| 1. No dark link | 1,818 | 1,419 | 176,314 | Held |
+| 2. Epochs rise, and commits last | 120,113 | 177,309 | 298,905 | Held |
+| 3. Every pair stays reachable | 2,737 | | 16,953 | Held |
+| 4. Nothing is guessed | 144 | | 955 | Held |
+| 5. Every byte is counted | 37 | 94 | 136 | Held |
 
 Mixed requests had cases for 71 promises of the manual, and histories for 71 checks. The histories' timed checks were included.
 
@@ -116,3 +117,4 @@ Mixed requests had cases for 71 promises of the manual, and histories for 71 che
 
 One weakness is a matter of speed. With a planner 50 times too slow, a rehearsed drain of a demand-aware spine waited until the traffic ended, though that used a tenth of the fabric. 0.8.0 did the same with a planner three times slower still, which its lower charges make about equal.
 A waiting change lifts the ration, so the leader is then as overloaded as it ever was.
+Live, with a slowed planner, `cluster restart` of a switch found no room within the 15 s that it was given, in both of two runs. 0.8.0 took 7.6 s in one. The default is 60 s, which was not tried, and the cause was not traced.
