@@ -47,7 +47,7 @@ A model that wrote none of the product listed what the brief and the manual prom
 
 | Promise | What is new | Does the changelog say so? |
 |---|---|---|
-| 1 | Nobody may edit or restore a switch agent's marks in `/dev/shm` | No. It names only the gain |
+| 1 | Nobody may edit or restore a switch agent's marks in `/dev/shm` | Yes, since this check |
 | 1 | A wrong entry in devices.toml may go unnoticed | No, but 0.8.0 had the same gap, as bug 2415 |
 | 3 | With four or more gateways, emulated traffic needs one of the half that carries frames | Yes |
 | 3 | A death can go unnoticed for `quiet_after_ms` if the gateways between fail too, or longer during a search for another | No |
