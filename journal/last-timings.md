@@ -3,6 +3,39 @@
 Each comparison had a fresh virtual machine with 32 AMD EPYC cores, which ran nothing else. Programs were built by `scripts/build`, and ran in turn, three times, with no warm-up.
 Traces come from a second generator, and `circuits.csv` is scored from outside unless stated. A cell lists the runs in order, and no run was left out.
 
+## The live loop, against 0.8.0
+
+0.8.0 is `f3cab7b4`, and now is `b18b2bb6`. The method is that of [the timings before](timings-after-stalls-and-rationing.md#the-live-loop-against-080), with seeds 499894000, 499894010 and 499894020.
+**The third pair is poor evidence.** The hypervisor withheld 83 s from today's turn, against 1 to 3 s from each of the first four. 0.8.0's turn has no figures, since the scorer failed on the bare loop's `squeeze`. Its message was not kept.
+
+| Trace | Program | p50, ms | p99, ms | Cores | Bare p99 |
+|---|---|---|---|---|---|
+| `drift` | 0.8.0 | 11.48, 11.41 | 13.12, 12.58 | 17.9, 17.7 | 11.93, 12.13 |
+| | Now | 11.38, 11.39, 11.41 | 13.15, 12.44, 13.01 | 18.2, 17.6, 18.6 | 12.21, 11.91, 14.79 |
+| `squeeze` | 0.8.0 | 11.92, 12.05 | 21.70, 21.25 | 21.3, 21.3 | 14.43, 14.47 |
+| | Now | 11.76, 11.77, 15.99 | 17.77, 16.02, 32.42 | 21.2, 21.3, 21.1 | 14.56, 14.54, 17.43 |
+| `shift` | 0.8.0 | 16.18, 16.48 | 20.44, 20.92 | 9.6, 9.9 | 16.28, 16.25 |
+| | Now | 14.44, 14.36, 17.32 | 18.19, 18.05, 26.04 | 9.5, 9.5, 11.0 | 16.18, 16.44, 18.90 |
+| `squeeze`, beside six busy programs | 0.8.0 | 12.16, 12.39 | 21.79, 24.51 | 20.5, 20.4 | |
+| | Now | 13.01, 12.78, 33.20 | 24.46, 27.55, never | 20.8, 20.4, 16.7 | |
+| Added delay; over the bare loop's | 0.8.0 | | 8.42, 8.25; 2.00, 1.93 | | |
+| | Now | | 6.37, 5.50, 13.82; 1.48, 1.28, 1.96 | | |
+
+Today's third turn left 3 needs of `squeeze` unmet, and 32,831 beside busy programs. All others were met. The aims of 1.1 times the bare loop, and of 15 cores, are missed.
+**Beside busy programs, today's program is 3 ms slower in both quiet pairs.** In the timings before, it was within the spread. The cause was not looked for.
+
+## 16,384 ToRs
+
+`b18b2bb6` alone, with `--control-only`, `buffer_mib = 512`, 1.6 s of seeds 731501 to 731503, and the run's own score. No leader changed, and 4 s were withheld in all.
+
+| | p50, ms | p99, ms | Never met | Cores | Rehearsed p50 / p99 | The manual had |
+|---|---|---|---|---|---|---|
+| `drift` | 11.7, 11.8, 12.2 | 17.3, 15.9, 16.4 | 0 | 20 | 11.5 / 16.9 | 14.7, 15.6 |
+| `squeeze` | 20.7, 35.9, 35.3 | 90, never, never | 202; 12,738; 10,071, of 815,000 to 923,000 | 23 | 13.4 / 49.4 | 169, never |
+| `shift` | 23.9, 25.8, 22.7 | 39.6, 43.2, 33.6 | 0 | 9 to 11 | 21.2 / 28.9 | 34.5, 43.6 |
+
+The aim of 14 ms on `drift` is missed. The gains that rehearsal shows for bursts at this size do not show live. These runs were not profiled, and the bare loop was not run beside them.
+
 ## gNMI and duplex spines, against 0.8.0
 
 `bench/devices.py` with seeds 731101 to 731103: 4,096 ToRs, 256 devices, and 3 s of two-way traffic. 0.8.0 has no `--control-only`. "Before" is `24750c4a`.
@@ -85,6 +118,7 @@ These ran with the fix, and with no older program beside them. Their figures are
 ## Rehearsed figures
 
 The tables of gains, patterns and looking ahead were made again with `24750c4a`. Gains moved by three points at most, and missed shares by 0.1. Slow optics was repeated only for `drift` and `squeeze`.
+Retarget times, faults and the other policies were rehearsed again after the last changes to planning. Only `helios` and the figures at 16,384 ToRs moved.
 **`collective` at 4,096 ToRs is worse:** 199 / 251 ms, against 173 / 213 when planning was charged a third as much. `alltoall` drops 22.8%, against 20.7. I did not check that the charge is the cause.
 
 ## Figures that left the manual
@@ -112,4 +146,4 @@ They are of earlier releases, and were not measured again.
 | `capacity --sweep split=0,16` on those | 16 | 102 s | 844 | 3,360 |
 | 100,000 random flows in a second, at 1,024 ToRs | 1 | 1.6 s | 1.6 | 110 |
 
-In 0.7.0, the fabric with demand-aware spines carried about 8% less of Facebook's coflows than the one without. That search did not end in 15 minutes on one core this time.
+In 0.7.0, the fabric with demand-aware spines carried about 8% less of Facebook's coflows than the one without. That search did not end in 15 minutes on one core this time. `bench/reproduce search` was not run again either: `adaptive` had been behind `greedy` on 14 of its 500 mixes.

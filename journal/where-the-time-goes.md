@@ -2,6 +2,55 @@
 
 The newest table comes first.
 
+## At `b18b2bb6`, the last
+
+The job and the method are those of [the table at `a39674ff`](#at-a39674ff-against-a6789b72), on a virtual machine of 32 AMD EPYC cores that ran nothing else. **Each column is one trace** of 3 s, from seed 731601, played plainly and again under `perf`.
+The hypervisor withheld under 1% of the machine. [The last timings](last-timings.md) have more runs, and worse ones.
+
+| | `drift`: single needs | `shift`: 9 bursts of 24,500 | `squeeze`: 9 bursts of 9,000, amid single needs |
+|---|---|---|---|
+| **1. Retarget time, ms** | | | |
+| The limit, with hops of 0.009 and a sync of 0.21 | 10.3 | 11.2 for a whole burst | 10.8 for a whole burst |
+| p50 / p99 / the slowest. Every need was met | 11.30 / 12.27 / 20.8 | 14.25 / 18.31 / 25.7 | 11.71 / 16.39 / 36.4 |
+| Over the limit | 1.2, for p99 | 1.7, for the median burst | **2.5**, likewise |
+| **2. Phases: half / 90% / last, ms** | Over all needs | Medians over the bursts | Likewise |
+| Planned: needs | 0.9 / 1.2 / 10.2 | 2.3 / 4.3 / 7.7 | 2.3 / 3.4 / 16.0 |
+| Planned: hosts | | 5.4 / 7.7 / 7.7 | 10.6 / 16.0 / 16.0 |
+| Planned: switches | | 6.4 / 6.7 / 7.7 | 7.4 / 14.6 / 16.0 |
+| Lit: needs | 11.3 / 11.7 / 20.8 | 14.2 / 16.6 / 19.3 | 14.1 / 15.5 / 27.0 |
+| Lit: hosts | | 18.0 / 19.3 / 19.3 | 21.4 / 27.0 / 27.0 |
+| Lit: switches | | 18.4 / 18.9 / 19.3 | 19.1 / 25.9 / 27.0 |
+| The long tail of needs | 9.1 | 2.1 | 11.1 |
+| *Hops: typical / for a need at p99* | | | |
+| `meter` | 0.07 / 0.17 | 0.06 / 0.11 | 0.08 / 0.28 |
+| `report` | 0.07 / 0.23 | 0.32 / 0.35 | 0.10 / 0.62 |
+| `queue` | 0.24 / 0.59 | 1.31 / **5.09** | 0.29 / **1.78** |
+| `plan` | 0.13 / 0.21 | 0.32 / 0.16 | 0.23 / 0.55 |
+| `prepare` | 0.22 / 0.29 | 0.48 / 0.04 | 0.25 / 0.05 |
+| Or `commit` | 0.72 / 0.18 | 1.45 / 0.88 | 0.85 / 1.13 |
+| And `command` | 0.17 / 0.05 | 0.34 / 0.22 | 0.20 / 0.37 |
+| `release` | 0 / 0.02 | 0.04 / 1.02 | 0.01 / 0.68 |
+| `dark` | 10.05 / 10.12 | 10.05 / 10.05 | 10.06 / 10.37 |
+| `confirm` | 0.12 / 0.21 | 0.25 / 0.16 | 0.14 / 0.24 |
+| **3. Computing / sending / on disk / waiting, %, under `perf`** | Throughout | Until 90% is lit | Likewise |
+| The leader's loop | 51 / 35 / 0 / 13 (core 9, input 5) | 54 / 17 / 0 / 29 (input 17, core 9, timer 3) | 75 / 19 / 0 / 6 (core 3, input 2) |
+| Its planner | 96 / 1 / 0 / 3 | 70 / 2 / 0 / 27 (loop 21, core 6) | 97 / 0 / 0 / 3 |
+| Of the planner's time, reading the clock, as it does while it spins | 71 | 2 | 8 |
+| A host's agent | 26 / 5 / 0 / 69 (timer 47, core 18) | 43 / 4 / 0 / 54 (core 27, input 15, timer 12) | 42 / 5 / 0 / 53 (timer 28, core 24) |
+| A follower's loop | 24 / 2 / 1 / 74 (input 61, core 13) | 30 / 2 / 1 / 67 (input 46, timer 13, core 8) | 45 / 3 / 1 / 52 (input 31, core 15, timer 7) |
+| A replica's log | 4 / 2 / 52 / 42 (core 27, loop 15) | 3 / 0 / 25 / 72 (loop 61, core 11) | 5 / 1 / 52 / 42 (core 24, loop 18) |
+| A switch | 17 / 3 / 0 / 80 (timer 53, core 14, input 13) | 27 / 3 / 0 / 71 (input 39, core 19, timer 13) | 31 / 4 / 0 / 65 (timer 35, core 26) |
+| p99 under `perf`, ms | 13.34 | 19.16 | 18.22 |
+| **4. Why the last were last** | The slowest 1%, against all | A burst's last 10%, against the rest | Likewise |
+| Waiting for others: mean ms until planned | 2.0 against 0.9 | 4.1 against 2.5; 8.0 for the very last | 3.6 against 2.4; 16.0 for the very last |
+| More work: % of needs that evict | 11 against under 0.5 | 87 against 31 | 93 against 43 |
+| More work: needs of the last host, and of the last switch, over the mean | | 1.00, and 1.17 | 1.00, and 0.96 |
+| A slower machine | Not examined | No host or switch was last in over 3 bursts | Likewise |
+| A fault | None, and no leader changed | Likewise | Likewise |
+
+**What stands in the way.** On `drift`, the mirror is 10 ms of 11.3, and no other hop takes over 0.8. On `shift`, the planner's one thread computes for 89% of the 4.3 ms until 90% are planned, where the limit allows about 1.
+On `squeeze`, a burst's [last few needs](bugs/4441-a-bursts-last-needs-waited-a-dark-time.md) are still planned 12 ms after the 90%, which alone keeps a whole burst above twice the limit. In bursts, hosts and switches also wait for a core for a fifth to a quarter of their time.
+
 ## At `d5870680`, on a busy machine
 
 The job and the method are those of the next table, with one trace of 2 s for each column, from seed 4741. **The machine was busy:** a virtual one of 32 Xeon cores, at a load average of 19 to 22, beside compilers and live tests.
