@@ -3,6 +3,55 @@
 Each comparison had a fresh virtual machine with 32 AMD EPYC cores, which ran nothing else. Programs were built by `scripts/build`, and ran in turn, three times, with no warm-up.
 Traces come from a second generator, and `circuits.csv` is scored from outside unless stated. A cell lists the runs in order, and no run was left out.
 
+## The final code, against 0.8.0
+
+0.8.0 is `f3cab7b4`, and the final code is `2bce06dc`. The method and the seeds are those of [the comparison of `b18b2bb6`](#the-live-loop-against-080). Every turn finished.
+
+| Trace | Program | p50, ms | p99, ms | Never met | Cores | Bare p99 |
+|---|---|---|---|---|---|---|
+| `drift` | 0.8.0 | 11.42, 11.60, 11.37 | 12.78, 128.24, 12.31 | 0; 379; 0 | 17.9, 17.3, 17.4 | 12.08, 12.80, 11.95 |
+| | Final | 11.44, 11.31, 11.37 | 12.94, 12.30, 12.38 | 0 | 18.3, 17.4, 17.7 | 12.08, 12.02, 12.21 |
+| `squeeze` | 0.8.0 | 12.16, 12.26, 12.07 | 20.94, 23.28, 22.83 | 0 | 21.6, 22.1, 21.1 | 14.95, 14.37, 14.24 |
+| | Final | 11.91, 11.70, 11.98 | 17.22, 16.26, 17.37 | 0 | 21.6, 20.8, 22.4 | 14.52, 14.28, 14.29 |
+| `shift` | 0.8.0 | 16.34, 15.68, 15.96 | 20.82, 18.79, 18.89 | 0 | 9.6, 9.0, 8.4 | 16.95, 15.77, 16.50 |
+| | Final | 14.42, 14.42, 14.55 | 19.58, 18.39, 18.00 | 0 | 9.8, 10.0, 9.7 | 16.63, 18.07, 15.66 |
+| `squeeze`, beside six busy programs | 0.8.0 | 12.35, 12.02, 11.93 | 28.64, 25.63, 22.34 | 0 | 20.3, 19.1, 19.1 | |
+| | Final | 12.38, 12.35, 12.11 | 22.82, 20.25, 18.66 | 0 | 20.9, 20.8, 20.2 | |
+
+| Whole turn | Added delay, ms | Over the bare loop's | Withheld by the hypervisor, s |
+|---|---|---|---|
+| 0.8.0 | 8.18, 46.77, 8.01 | 1.76, 10.84, 1.89 | 3.10, 3.57, 0.89 |
+| Final | 6.58, 5.65, 5.92 | 1.49, 1.18, 1.46 | 1.92, 1.40, 1.53 |
+
+The median added delay falls from 8.18 ms to 5.92, mostly on `squeeze`. 0.8.0's one `drift` of 128 ms was not traced, and the same seed gave it 12.58 before. The aims of 1.1 times the bare loop, and of 15 cores, are still missed.
+**The 3 ms lost beside busy programs did not recur.** The final code is 3.7 to 5.8 ms faster in each pair, though the ranges overlap. Since `b18b2bb6` the program has gained only 11 lines, in consensus, so this is probably the spread between runs and machines, and no gain.
+
+## The final code, against the first working version
+
+The first working version is `4ec1dc61`. The method is the same, on another machine, with seeds 499895000, 499895010 and 499895020. Every turn finished.
+
+| Trace | Program | p50, ms | p99, ms | Never met | Cores | Bare p99 |
+|---|---|---|---|---|---|---|
+| `drift` | First | 14.64, 15.30, 15.09 | 19.92, 22.30, 114.74 | 0; 0; 236 | 22.9, 22.9, 21.8 | 12.09, 12.17, 12.11 |
+| | Final | 11.30, 11.29, 11.29 | 12.52, 12.46, 12.26 | 0 | 17.4, 17.2, 17.5 | 12.12, 12.18, 12.60 |
+| `squeeze` | First | 22.52, 26.32, 21.65 | 97.19, 103.55, 84.41 | 777; 101; 39 | 24.7, 24.1, 24.6 | 14.52, 14.29, 14.14 |
+| | Final | 11.64, 11.68, 12.33 | 15.85, 15.59, 23.45 | 0 | 20.1, 20.6, 21.2 | 14.13, 14.57, 14.87 |
+| `shift` | First | 35.48, 33.16, 35.02 | 60.22, 52.15, 60.21 | 0 | 13.7, 14.2, 13.6 | 16.26, 16.75, 15.72 |
+| | Final | 14.32, 14.21, 14.43 | 18.26, 17.87, 18.71 | 0 | 8.9, 9.3, 9.6 | 15.62, 16.39, 16.28 |
+| `squeeze`, beside six busy programs | First | 43.18, 63.23, 45.79 | Never, never, never | 5,583; 28,143; 5,859 | 21.5, 21.4, 21.6 | |
+| | Final | 11.80, 11.88, 13.60 | 18.31, 18.52, 24.94 | 0 | 19.7, 19.9, 19.6 | |
+
+| Whole turn | Added delay, ms | Over the bare loop's | Withheld by the hypervisor, s |
+|---|---|---|---|
+| First | 49.11, 49.33, 76.45 | 11.45, 11.20, 19.16 | 0.63, 8.22, 1.01 |
+| Final | 5.54, 5.31, 8.14 | 1.40, 1.21, 1.78 | 1.13, 1.36, 14.90 |
+
+The median added delay falls from 49.33 ms to 5.54. The hypervisor disturbed the first version's second turn, and the final code's third.
+
+**[The manual's figures](../docs/performance.md#the-live-loop) for the default fabric still hold on a quiet machine,** over these six turns of the final code. Five were undisturbed.
+Their p99 is 12.3 to 12.9 ms on `drift`, 15.6 to 17.4 on `squeeze`, and 17.9 to 19.6 on `shift`, whose worst is 1.4 ms over the manual's undisturbed runs. All still miss their targets.
+Beside busy programs the manual is pessimistic: it has 24.5 and 27.6 ms, and these have 18.3 to 22.8, with three under the target of 20. Duplex spines, gNMI and failures were not timed again.
+
 ## The live loop, against 0.8.0
 
 0.8.0 is `f3cab7b4`, and now is `b18b2bb6`. The method is that of [the timings before](timings-after-stalls-and-rationing.md#the-live-loop-against-080), with seeds 499894000, 499894010 and 499894020.
