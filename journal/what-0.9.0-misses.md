@@ -6,7 +6,7 @@ This lists each aim of the release that was missed, with the measurement of what
 
 | Aim | Reached | What stands in the way |
 |---|---|---|
-| Added delay within 1.1 times the bare loop's | 1.3 to 1.5 on a quiet machine | [One planning thread](where-the-time-goes.md#at-b18b2bb6-the-last) takes 4.3 ms for 90% of a `shift`. Hosts and switches also wait for a core for a fifth of a burst |
+| Added delay within 1.1 times the bare loop's | 1.4 to 1.5, as medians | [One planning thread](where-the-time-goes.md#at-b18b2bb6-the-last) takes 4.3 ms for 90% of a `shift`. Hosts and switches also wait for a core for a fifth of a burst |
 | 15 cores on `squeeze` | 21 | Hosts take ten, and [their profile is flat](large-fabrics.md#the-hosts-at-4096-tors) |
 | 13, 17 and 19, rehearsed at 16,384 ToRs | 17, 49 and 29 | Steady `squeeze` [nearly fills the planner](large-fabrics.md#what-stands-in-the-way-at-16384-tors), so a burst drains slowly |
 | 90% of the peak under overload | 93% at 256 ToRs, and 75 to 79% at 1,024 | A pair's end [takes a row of its own](large-fabrics.md#overload-at-1024-tors) once its successor is held back |
@@ -27,7 +27,6 @@ This lists each aim of the release that was missed, with the measurement of what
 | After 25 of 500 machines froze, p99 [stayed 10 to 13 ms higher](500-machines.md#faults) | Hosts keep trying their gateways for the switch that none of them hears |
 | Live bursts at 16,384 ToRs [gained nothing](last-timings.md#16384-tors) from the fixes that rehearsal rewards, and `drift` has 16 against 14 | Storing rows costs the planner more than reviewing them, and rehearsal does not charge for it |
 | Rehearsal is up to 21% below live runs, where 15% was the aim | The same |
-| Beside busy programs, `squeeze` was [slower than 0.8.0's](last-timings.md#the-live-loop-against-080) | None |
 | Beside pairs of 8 to 14 ms, lasting pairs had 13, 21 and 24, against 20 | A ration that lapses |
 | One run of three with stalling replicas dropped 1 MB | None |
 | `adaptive` is behind `greedy` on 4 of 60 fresh seeds, against 2 for 0.8.0 | [Collectives of flows, and heavy pairs that pause](slow-optics.md#overload), on slow optics |
