@@ -41,3 +41,4 @@ This lists each aim of the release that was missed, with the measurement of what
 - A need that must evict in the first flight time of the ledger's round waits 14 ms, and [no test bounds that](review-of-the-last-fixes.md#are-the-tests-as-strict).
 - [Two live tests](repeating-live-tests.md#two-tests-that-fill-their-cores) can fail on two slow cores.
 - Bug 4302, what is left of 4922, and the other [suspected bugs](../docs/internals/architecture.md#suspected-bugs) have no test.
+- [The last checks](last-checks.md) found one seed that settles late, and two wrong reads. None is traced.
